@@ -1,5 +1,7 @@
 # Naming and emptying a slow host
 
+When a host is emptied, and for how long, [has since changed](a-move-must-promise-a-gain.md).
+
 ## Problem
 
 Sluice handled what was dead, and was blind to what was slow. An independent tester (a model) showed it four ways.

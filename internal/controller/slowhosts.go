@@ -18,17 +18,18 @@ func (t *term) judgeHosts() {
 	for round := 0; t.sleep(t.ctx, slowhost.Round, nil); round++ {
 		waits[round%len(waits)] = t.routes.TakeWaits()
 		t.extendCharts(waits[round%len(waits)])
-		readings, events := t.hosts.judgeRound(t.harms(waits[:]))
+		fleets := t.hosts.sumWaits(waits[:])
+		readings, events := t.hosts.judgeRound(worstHarms(fleets), slowhost.Gains(fleets))
 		for _, e := range append(events, t.gateways.judgeRound(readings)...) {
 			t.events.add(e)
 		}
 	}
 }
 
-// harms returns the worst that any fleet's users suffer on each host.
-func (t *term) harms(waits []routes.Waits) map[string]slowhost.Harm {
+// worstHarms returns the worst that any fleet's users suffer on each host.
+func worstHarms(fleets map[string]map[string]evidence.Histogram) map[string]slowhost.Harm {
 	worst := map[string]slowhost.Harm{}
-	for _, byHost := range t.hosts.sumWaits(waits) {
+	for _, byHost := range fleets {
 		for name, harm := range slowhost.Harms(byHost) {
 			if harm.Here > worst[name].Here {
 				worst[name] = harm
@@ -63,7 +64,7 @@ func (h *hostTable) sumWaits(waits []routes.Waits) map[string]map[string]evidenc
 }
 
 // judgeRound returns the hosts' readings, and an event for each verdict that has changed.
-func (h *hostTable) judgeRound(harms map[string]slowhost.Harm) (readings []slowhost.Reading, events []fleet.Event) {
+func (h *hostTable) judgeRound(harms map[string]slowhost.Harm, gains map[string]slowhost.Gain) (readings []slowhost.Reading, events []fleet.Event) {
 	h.mu.Lock()
 	defer h.mu.Unlock()
 	now, before := h.term.now(), h.judge
@@ -71,7 +72,7 @@ func (h *hostTable) judgeRound(harms map[string]slowhost.Harm) (readings []slowh
 	for i, m := range h.sorted {
 		readings[i] = m.pulses.endRound(now)
 		readings[i].Name, readings[i].Drained, readings[i].Harm = m.Name, h.drained(m), harms[m.Name]
-		readings[i].Copying = now < m.pulses.copyingUntil
+		readings[i].Gain, readings[i].Copying = gains[m.Name], now < m.pulses.copyingUntil
 	}
 	h.judge = before.Next(now, readings)
 	suspects := slices.DeleteFunc(slices.Clone(h.sorted), func(m *machine) bool { return !h.judge.Suspects(m.Name) })

@@ -100,11 +100,7 @@ func Of(o *observe.Fleet, widespread time.Duration) *Fleet {
 	for _, n := range d.Nodes {
 		n.namedForTasks = n.Report == nil && !n.Launching && d.Holders.Any(func(h *Node) bool { return slices.Contains(h.Said().TaskNodes, n.Name) })
 		n.State, n.Symptom = d.state(n)
-		if n.ShutOut = d.shutOut(n); d.evicts(n) {
-			// Safeguard: a mildly slow host is emptied step by step.
-			n.Eased = n.On.Slow.Mild
-			n.Evicted = !n.Eased
-		}
+		n.ShutOut, n.Evicted = d.shutOut(n), d.evicts(n)
 	}
 	return d
 }

@@ -7,11 +7,11 @@ import (
 	"sluice.dev/sluice/internal/protocol/fleet"
 )
 
-func (s *scene) starve(host int, mild bool) {
-	s.Hosts[host].Slow = slowhost.Verdict{Cause: fleet.SlowProcessor, Vacate: true, Mild: mild}
+func (s *scene) starve(host int) {
+	s.Hosts[host].Slow = slowhost.Verdict{Cause: fleet.SlowProcessor, Vacate: true}
 }
 
-func TestAMildlySlowHostIsEmptiedAsInADrain(t *testing.T) {
+func TestASlowHostIsEmptiedInOneStep(t *testing.T) {
 	// a1 and a2 share h1, and their successors are ready.
 	crowded := func() *scene {
 		s := steady(4, 4)
@@ -21,11 +21,6 @@ func TestAMildlySlowHostIsEmptiedAsInADrain(t *testing.T) {
 	}
 	uncopied := func(s *scene) { clear(s.node("c1").Copies); clear(s.node("c2").Copies) }
 	check(t, crowded, []row{
-		{"a bad one at once", func(s *scene) { s.starve(1, false); uncopied(s) }, "claim drain a1 to c1, claim drain a2 to c2", ""},
-		{"after a copy", func(s *scene) { s.starve(1, true); uncopied(s) }, "prepare c1, prepare c2", "is copying"},
-		{"one node in a step", func(s *scene) { s.starve(1, true) }, "claim drain a1 to c1", ""},
-	})
-	check(t, rolling, []row{
-		{"with the rollout", func(s *scene) { s.starve(1, true); s.node("b1").Host = "h2" }, next, ""},
+		{"without a copy", func(s *scene) { s.starve(1); uncopied(s) }, "claim drain a1 to c1, claim drain a2 to c2", ""},
 	})
 }

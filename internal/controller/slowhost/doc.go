@@ -6,6 +6,7 @@
 //	symptom.go  What can be wrong with a host, and when is it far worse than its peers?
 //	harm.go     Do a host's users wait far longer than others?
 //	judge.go    Which hosts are named as slow, and for how long do they stay on probation?
+//	gain.go     Would their users gain by a move?
 //	vacate.go   Which of those may be emptied without doing harm?
 //	leader.go   Is it the leader that is slow?
 //	gateway.go  Which gateways are slow?

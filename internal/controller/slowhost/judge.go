@@ -8,13 +8,17 @@ import (
 	"sluice.dev/sluice/internal/protocol/fleet"
 )
 
-// Probation is how long a slow host must be well before it is taken back. It doubles each time.
-var Probation = backoff.Policy{First: 30 * time.Second, Most: time.Hour}
+var (
+	// Probation is how long a slow host must be well before it is taken back. It doubles each time.
+	Probation = backoff.Policy{First: 30 * time.Second, Most: time.Hour}
+	// exile takes its place once the host has been emptied, since cells move again when it is taken back. It doubles twice each time.
+	exile = backoff.Policy{First: 10 * time.Minute, Most: 12 * time.Hour}
+)
 
 const (
 	// forgiven is how long a host must be well for its probation to be the shortest again.
-	forgiven = 6 * time.Hour
-	// noticeable is the wait from which users' harm is told although no symptom explains it.
+	forgiven = 24 * time.Hour
+	// noticeable is the wait from which users' harm is told although no symptom explains it, and from which a move may be worth its cost.
 	noticeable = 250 * ms
 )
 
@@ -29,8 +33,6 @@ type Verdict struct {
 	// Vacate says that its nodes are to leave, as far as other hosts have room. Otherwise Kept may say why they stay.
 	Vacate bool
 	Kept   string
-	// Mild says that so far only its processors are taken, and its users hardly notice. To move all its cells at once would harm them more.
-	Mild bool
 	// ReliefExpected says that other work takes its processors or its disk stalls, and that it will be emptied within seconds if its users wait.
 	// Its nodes then queue requests that they would otherwise refuse. It needs no Cause.
 	ReliefExpected bool
@@ -75,11 +77,15 @@ type record struct {
 	// shown and stoodOut have the rounds of each symptom. In those of harmed its users suffered, and in those of hesitated a pulse was a little late.
 	shown, stoodOut   [symptomCount]rounds
 	harmed, hesitated rounds
+	// measured has those in which it had enough requests to tell their Gain.
+	measured rounds
 	// stalled and late are sums in which older rounds count less: of the supervisor's stalls, and of the worst pulses.
 	stalled, late time.Duration
 	// spells counts the times that it was named. The last began at named, and it was last slow at ailed. It was last to be emptied from vacated.
 	spells                int
 	named, ailed, vacated time.Duration
+	// emptyings counts the spells in which it was emptied.
+	emptyings int
 	// symptom and lastCause are those of its last spell, and outlast the verdict.
 	symptom   *symptom
 	lastCause fleet.SlowCause
@@ -127,7 +133,7 @@ func (j Judge) Next(now time.Duration, readings []Reading) Judge {
 
 func (r *record) takeIn(reading Reading) {
 	r.reading, r.harmed = reading, r.harmed.then(reading.Harm.Share > 0)
-	r.hesitated = r.hesitated.then(reading.Worst >= hesitation)
+	r.hesitated, r.measured = r.hesitated.then(reading.Worst >= hesitation), r.measured.then(reading.Gain.known())
 	r.stalled, r.late = r.stalled*3/4+reading.Vitals.Stalled, r.late*3/4+reading.Worst
 }
 
@@ -187,8 +193,7 @@ func (r *record) sentence(now, span time.Duration, s *symptom) {
 		if !r.reading.heard() {
 			r.ailed = min(r.ailed+span, now)
 		}
-		// Safeguard: probation that grows.
-		if r.Probation = r.ailed + Probation.After(r.spells) - now; r.Probation <= 0 {
+		if r.Probation = r.ailed + r.probation() - now; r.Probation <= 0 {
 			r.Verdict = Verdict{}
 		}
 	}
@@ -197,18 +202,28 @@ func (r *record) sentence(now, span time.Duration, s *symptom) {
 	}
 }
 
+func (r *record) probation() time.Duration {
+	if r.emptied() {
+		// Safeguard: an emptied host stays away for much longer each time.
+		return exile.After(2*r.emptyings - 1)
+	}
+	// Safeguard: probation that grows.
+	return Probation.After(r.spells)
+}
+
+// emptied reports whether the host has been emptied in this spell.
+func (r *record) emptied() bool { return r.vacated >= r.named }
+
 func (r *record) name(now time.Duration, s *symptom) {
 	if !r.Named() && !s.shownBy(&r.reading) { // The next round that shows it will have the words.
 		return
 	}
 	if !r.Named() {
 		if now-r.ailed > forgiven {
-			r.spells = 0
+			r.spells, r.emptyings = 0, 0
 		}
-		r.spells, r.named, r.Mild = r.spells+1, now, true
+		r.spells, r.named = r.spells+1, now
 	}
-	// Safeguard: a host whose users suffer is emptied at once.
-	r.Mild = r.Mild && s == &symptoms[coresTaken] && !r.reading.Harm.Severe
 	if r.ailed, r.Probation = now, 0; !s.shownBy(&r.reading) {
 		return
 	}

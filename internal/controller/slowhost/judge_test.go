@@ -22,14 +22,15 @@ func stopped(r *Reading)  { r.Worst, r.Vitals.Stalled = 800*ms, 780*ms }
 func stalling(r *Reading) { r.Vitals.DiskWait = 900 * ms }
 func failing(r *Reading)  { r.Vitals.DiskError = "input/output error" }
 func hogged(r *Reading)   { r.Vitals.Taken = 920 * ms }
-func harmed(r *Reading)   { r.Harm = Harm{0.5, time.Second, 16 * ms, true} }
+func harmed(r *Reading)   { r.Harm, r.Gain = Harm{0.5, time.Second, 16 * ms}, Gain{300, 150} }
 func loaded(r *Reading)   { r.Vitals.Own = 7 * time.Second }
 func silent(r *Reading)   { r.Least, r.Worst = 0, 0 }
 func drained(r *Reading)  { r.Drained = true }
 
 func hesitant(r *Reading) { r.Worst, r.Vitals.Stalled = 95*ms, 80*ms }
 func lagging(r *Reading)  { r.Vitals.DiskWait = 150 * ms }
-func irked(r *Reading)    { r.Harm = Harm{0.5, 66 * ms, 16 * ms, false} }
+func irked(r *Reading)    { r.Harm, r.Gain = Harm{0.5, 66 * ms, 16 * ms}, Gain{300, 20} }
+func unharmed(r *Reading) { r.Gain = Gain{300, 0} }
 
 func both(a, b fault) fault { return func(r *Reading) { a(r); b(r) } }
 
@@ -126,23 +127,7 @@ func TestAStarvedHostWhosePulsesWaitIsNamedAtItsUsersFirstWait(t *testing.T) {
 	c := cluster{hosts: 4}
 	c.run(2, both(hogged, hesitant))
 	c.run(1, both(hogged, irked))
-	c.expect(t, "after three seconds", "h0", "h0")
-}
-
-func TestAStarvedHostIsMildUntilItsUsersSuffer(t *testing.T) {
-	c := cluster{hosts: 4}
-	for i, users := range []fault{irked, harmed, irked} {
-		c.run(3, both(hogged, users))
-		if c.expect(t, "while it is starved", "h0", "h0"); c.Of("h0").Mild != (i == 0) {
-			t.Errorf("in part %d the verdict is %+v", i, c.Of("h0"))
-		}
-	}
-	for _, spoilsCopies := range []fault{lossy, delayed, stopped, stalling, failing} {
-		c := cluster{hosts: 4}
-		if c.run(4, spoilsCopies); c.Of("h0").Mild {
-			t.Errorf("the verdict is %+v", c.Of("h0"))
-		}
-	}
+	c.expect(t, "after three seconds", "h0", "")
 }
 
 func TestReliefIsExpectedOnlyWhereAStarvedHostWouldBeEmptied(t *testing.T) {
@@ -172,22 +157,11 @@ func TestReliefIsExpectedOnlyWhereAStarvedHostWouldBeEmptied(t *testing.T) {
 func TestASilentHostStaysOnProbation(t *testing.T) {
 	c := cluster{hosts: 4}
 	c.run(4, stopped)
-	c.run(120, silent)
-	c.run(25)
+	c.run(1200, silent)
+	c.run(595)
 	c.expect(t, "soon after its silence", "h0", "h0")
 	c.run(10)
 	c.expect(t, "once it has been well for long enough", "", "")
-}
-
-func TestHarmIsSevereIfSomeWaitLongThoughMostDoNot(t *testing.T) {
-	var here, elsewhere evidence.Histogram
-	here[evidence.BucketOf(100*ms)], elsewhere[evidence.BucketOf(10*ms)] = 100, 500
-	for _, long := range []uint64{0, 10} {
-		here[evidence.BucketOf(time.Second)] = long
-		if h := Harms(map[string]evidence.Histogram{"here": here, "a": elsewhere})["here"]; h.Share != 0.5 || h.Severe != (long > 0) {
-			t.Errorf("with %d long waits, the harm is %#v", long, h)
-		}
-	}
 }
 
 func TestASoundHostIsNotNamed(t *testing.T) {
@@ -224,7 +198,7 @@ func TestNoHostIsNamedWhereAllAreLateNowAndThen(t *testing.T) {
 				lossy(r)
 			}
 		}
-		c.run(2*longRun+int(Probation.First/Round), slices.Repeat([]fault{sometimes}, c.hosts)...)
+		c.run(2*longRun+int(exile.First/Round), slices.Repeat([]fault{sometimes}, c.hosts)...)
 		for range 1800 {
 			c.run(1, slices.Repeat([]fault{sometimes}, c.hosts)...)
 			c.expect(t, fmt.Sprint("at a chance of ", chance), "", "")
@@ -281,9 +255,9 @@ func TestProbationGrowsEachTime(t *testing.T) {
 			c.run(probation)
 			continue
 		}
-		c.run(5, lossy)
+		c.run(5, both(lossy, unharmed))
 		c.run(probation)
-		c.expect(t, "at the end of its probation", "h0", "h0")
+		c.expect(t, "at the end of its probation", "h0", "")
 		c.run(1)
 		c.expect(t, "after its probation", "", "")
 	}

@@ -27,6 +27,7 @@ type Reading struct {
 	// Vitals cover the time since the round before.
 	Vitals host.Vitals
 	Harm   Harm
+	Gain   Gain
 	// Copying says that its nodes are fetching or sending cells' files at BriskCopy or more.
 	Copying bool
 	// loadCounts says that its own load is no excuse.

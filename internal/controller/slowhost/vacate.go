@@ -31,14 +31,24 @@ func vacate(now time.Duration, all []*record) {
 			r.Vacate = false
 		case r.indispensable(sound):
 			r.Vacate, r.Kept = false, "fewer than two sound hosts would be left"
-		case r.Ailing() && !r.Vacate:
+		case !r.Ailing() || r.Vacate:
+		case !r.gains():
+			r.Kept = "fewer than a tenth of its requests would be spared a wait of " + noticeable.String()
+		default:
 			if r.Kept = r.objection(now, inService, sound); r.Kept == "" {
 				makeWay(inService)
-				r.Vacate, r.vacated = true, now
+				r.empty(now)
 			}
 		}
 		r.ReliefExpected = r.expectsRelief(now, inService, sound)
 	}
+}
+
+func (r *record) empty(now time.Duration) {
+	if !r.emptied() {
+		r.emptyings++
+	}
+	r.Vacate, r.vacated = true, now
 }
 
 func (r *record) indispensable(sound []*record) bool {
@@ -80,6 +90,9 @@ func (r *record) objection(now time.Duration, inService, sound []*record) string
 	// Safeguard: no emptying while many hosts look slow.
 	case count(inService, (*record).looksSlow) > max(len(inService)/manyParts, 1):
 		return "many hosts look slow"
+	// Safeguard: two hosts do not take turns to be emptied.
+	case r.vacated != 0 && (!r.Named() || !r.emptied()) && now-r.vacated < exile.First && !r.failing():
+		return "it was emptied only minutes ago"
 	// Safeguard: no emptying when the slowness follows the cells.
 	case from >= 0:
 		return "the slowness has come with the cells of " + inService[from].reading.Name

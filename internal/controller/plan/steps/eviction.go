@@ -40,7 +40,7 @@ func (m Maker) evictions() []Step {
 }
 
 func leavingSlowHost(n *node) place.Need {
-	return place.Need{Release: n.Release, Source: n, Avoid: n.Host, Awaited: n.Evicted, Why: "to empty " + n.Host + ", which is slow"}
+	return place.Need{Release: n.Release, Source: n, Avoid: n.Host, Awaited: true, Why: "to empty " + n.Host + ", which is slow"}
 }
 
 // Evicts reports whether a step, which may be nil, only takes cells off slow hosts and keeps them on their release.

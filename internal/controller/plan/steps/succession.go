@@ -70,14 +70,14 @@ func (m Maker) going(roll *rollout.State) []*node {
 	f := m.Fleet
 	var leading, broken, drained, superseded, rest []*node
 	for _, n := range f.Holders {
-		must := rollsAlone(n, roll) || n.On.Drained || n.Eased || n.ShutOut || f.Expiring(n)
+		must := rollsAlone(n, roll) || n.On.Drained || n.ShutOut || f.Expiring(n)
 		switch {
 		case !must || m.seenTo(n, roll):
 		case roll.Parted.Leads(n) && roll.Allowance.StopAhead():
 			leading = append(leading, n)
 		case f.Failing(n.Release):
 			broken = append(broken, n)
-		case n.On.Drained, n.Eased, n.ShutOut:
+		case n.On.Drained, n.ShutOut:
 			drained = append(drained, n)
 		case n.Release != f.Record.Progress.LastCompleted():
 			superseded = append(superseded, n)
@@ -154,8 +154,6 @@ func (m Maker) successor(n *node, roll *rollout.State, otherHost string) place.N
 		return place.Need{Release: newest.Number, Source: n, Prefer: n.Host, Why: "to succeed " + n.Name}
 	case n.On.Drained:
 		return place.Need{Release: n.Release, Source: n, Avoid: n.Host, Why: "to drain " + n.Host}
-	case n.Eased:
-		return leavingSlowHost(n)
 	case n.ShutOut:
 		return place.Need{Release: n.Release, Source: n, Avoid: n.Host, Why: "to leave " + n.Host + ", which a gateway cannot reach"}
 	case n.Said().Spent:

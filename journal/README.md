@@ -99,6 +99,7 @@ when it was written. [The manual](../README.md#documentation) describes the prod
 | [A rollout traces itself](rollout-trace.md) |  |
 | [A rollout on a busy machine](busy-machine.md) |  |
 | [Fleets take turns to start nodes](turns-to-start.md) |  |
+| [One allowance for a host's starts](one-allowance-for-starts.md) |  |
 | [One starved process of the store](a-starved-store-process.md) | [extra-calls](extra-calls.md) |
 | [A default step that widens](a-default-step-that-widens.md) |  |
 | [Copies that wait while the byte budget changes](a-change-of-budget.md) |  |
@@ -148,6 +149,7 @@ when it was written. [The manual](../README.md#documentation) describes the prod
 | [Losing a zone at peak traffic](losing-a-zone.md) |  |
 | [After a power cut, a node waits for its own host](homecoming.md) |  |
 | [Naming and emptying a slow host](slow-hosts.md) |  |
+| [A move must promise a gain](a-move-must-promise-a-gain.md) |  |
 | [Lost packets](lost-packets.md) |  |
 | [A gateway is ready if it can serve](cut-off-gateways.md) |  |
 | [A leader that has lost the store](a-leader-in-doubt.md) |  |
@@ -163,6 +165,7 @@ when it was written. [The manual](../README.md#documentation) describes the prod
 | entry | in part replaced by |
 | --- | --- |
 | [Sizing and balancing a fleet](autoscale.md) |  |
+| [Growth needs idle cores, and real load](growth-needs-cores-and-load.md) |  |
 | [What more nodes cannot share, and what fewer would lose](what-more-nodes-cannot-share.md) |  |
 | [Hot ranges when a fleet grows or shrinks](hot-ranges.md) |  |
 | [Quick relief for hot nodes and spikes](quick-relief.md) |  |

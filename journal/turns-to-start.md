@@ -1,5 +1,7 @@
 # Fleets take turns to start nodes
 
+Repairs and previews have since been given [turns too](one-allowance-for-starts.md).
+
 Deploying 25 fleets at once, on busy cores, once stalled a whole cluster for three minutes. Each fleet's surge bounded its own starts, and nothing bounded
 their sum. The stall itself was not reproduced, so that the starts caused it is an inference. Rehearsals and copies of 25 fleets still add up.
 

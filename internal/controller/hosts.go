@@ -72,6 +72,8 @@ type machine struct {
 	starts  map[string]*start
 	reaping atomic.Bool
 	pulses  pulses
+	// shortUntil is when it will no longer count as short of cores for its starts.
+	shortUntil time.Duration
 	// rollSent is when the oldest roll call left that the host has yet to answer, or zero.
 	rollSent time.Duration
 }
@@ -79,8 +81,13 @@ type machine struct {
 // start is a node that was sent for.
 type start struct {
 	fleetID          string
+	rank             observe.Rank
 	at               time.Duration
 	confined, listed bool
+}
+
+func (s *start) describe(now, starved time.Duration) observe.Start {
+	return observe.Start{FleetID: s.fleetID, Rank: s.rank, Age: now - s.at, Starved: starved}
 }
 
 func newHostTable(t *term) *hostTable {
@@ -247,6 +254,11 @@ func (h *hostTable) note(ctx context.Context, m *machine, state host.State, err 
 		m.up, m.down = context.WithCancel(ctx)
 		m.arrived = now
 	}
+	for name, s := range m.starts {
+		if s.describe(now, state.Starved[name]).LacksCore() {
+			m.shortUntil = now + timing.StartTurn
+		}
+	}
 	before, same, leaves := m.byFleet, up && state.Version == m.state.Version, state.Leaving && !m.state.Leaving
 	if m.heard, h.heard, m.state = now, now, state; same {
 		return nil
@@ -303,20 +315,11 @@ func (h *hostTable) running(fleetID string) (names []string) {
 
 // observe appends the hosts, and reports whether all have had their chance to answer.
 func (h *hostTable) observe(hosts []observe.Host) (_ []observe.Host, allTried bool) {
-	return h.observeWith(hosts, h.describe)
-}
-
-// observeFor is observe for a fleet's planner.
-func (h *hostTable) observeFor(fleetID string, hosts []observe.Host) (_ []observe.Host, allTried bool) {
-	return h.observeWith(hosts, func(m *machine, now time.Duration) observe.Host { return h.describeFor(fleetID, m, now) })
-}
-
-func (h *hostTable) observeWith(hosts []observe.Host, describe func(*machine, time.Duration) observe.Host) (_ []observe.Host, allTried bool) {
 	h.mu.Lock()
 	defer h.mu.Unlock()
 	now := h.term.now()
 	for _, m := range h.sorted {
-		hosts = append(hosts, describe(m, now))
+		hosts = append(hosts, h.describe(m, now))
 	}
 	return hosts, !slices.ContainsFunc(h.sorted, func(m *machine) bool { return !m.tried.Load() })
 }
@@ -333,19 +336,12 @@ func (h *hostTable) describe(m *machine, now time.Duration) observe.Host {
 	if !m.reachable(now) {
 		seen.Silent = now - m.heard + 1
 	}
-	for _, s := range m.starts {
+	// A quota shows only in the vitals.
+	cores := min(m.state.Cores, cmp.Or(m.pulses.vitals.Cores, m.state.Cores))
+	seen.Allowance, seen.Starved = observe.Allowance{Cores: cores, Short: now < m.shortUntil}, m.state.Starved
+	for name, s := range m.starts {
 		seen.Debit(s.confined, s.listed)
-	}
-	return seen
-}
-
-// describeFor is describe with the starts that a fleet's may have to wait for.
-func (h *hostTable) describeFor(fleetID string, m *machine, now time.Duration) observe.Host {
-	seen := h.describe(m, now)
-	for _, s := range m.starts {
-		if s.fleetID != fleetID && now-s.at < timing.StartTurn {
-			seen.OthersStarting++
-		}
+		seen.Allowance.Starts = append(seen.Allowance.Starts, s.describe(now, m.state.Starved[name]))
 	}
 	return seen
 }
@@ -355,11 +351,11 @@ func (h *hostTable) reserve(a action.Action, fleetID, node string, confined bool
 	h.mu.Lock()
 	defer h.mu.Unlock()
 	m, now := h.byName[a.Host], h.term.now()
-	seen := diagnose.Host{Host: h.describeFor(fleetID, m, now)}
-	if seen.Objection(confined) != diagnose.NoObjection || a.CanWait && seen.BusyStarting() {
+	seen, rank := diagnose.Host{Host: h.describe(m, now)}, observe.RankOf(!a.CanWait, confined)
+	if seen.Objection(confined) != diagnose.NoObjection || !seen.Allowance.Admits(fleetID, rank) {
 		return nil, false
 	}
-	m.starts[node] = &start{fleetID: fleetID, at: now, confined: confined}
+	m.starts[node] = &start{fleetID: fleetID, rank: rank, at: now, confined: confined}
 	return func() {
 		h.mu.Lock()
 		defer h.mu.Unlock()

@@ -160,7 +160,7 @@ func (r *runner) pass() time.Duration {
 	}
 	o.Recorded(current.Value)
 	clear(r.relays)
-	o.Survey(t.hosts.observeFor(r.id, o.Hosts[:0]))
+	o.Survey(t.hosts.observe(o.Hosts[:0]))
 	o.LeaderInDoubt = t.hosts.lastJudge().DoubtsLeader()
 	r.strays.survey(o)
 	reach := t.routes.Reach()

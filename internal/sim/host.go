@@ -36,6 +36,8 @@ type supervisor struct {
 	stopping bool
 	// callsNoRoll makes it refuse every roll call.
 	callsNoRoll bool
+	// computing counts the nodes that want a core for their start.
+	computing int
 	// logNext is as in host.State.
 	logNext map[string]uint64
 	// calendar carries the cluster's time.
@@ -68,11 +70,14 @@ func (h *supervisor) look() (s host.State, changed <-chan struct{}) {
 	h.cluster.set(func() {
 		s = host.State{
 			Name: h.Name, Version: h.version, Cores: 8, MaxNodes: h.maxNodes, Programs: slices.Clone(h.programs),
-			MemoryBytes: h.memory, MemoryFree: h.memory, DiskFree: 1 << 40, LogNext: h.logNext,
+			MemoryBytes: h.memory, MemoryFree: h.memory, DiskFree: 1 << 40, LogNext: h.logNext, Starved: map[string]time.Duration{},
 		}
 		for _, n := range h.cluster.nodes {
 			if n.on != h || n.removed {
 				continue
+			}
+			if n.starved > 0 {
+				s.Starved[n.Name] = n.starved
 			}
 			if s.Processes = append(s.Processes, n.listing); !n.listing.Exited {
 				s.MemoryFree -= h.nodeMemory

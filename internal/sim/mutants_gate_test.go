@@ -19,7 +19,11 @@ func init() {
 		{removal{"no step before the comparison has ended", "return f.roll.Comparing", "return nil"}, "TestSeeds/Compared"},
 		{removal{"rescuing only stranded cells", "p.KeepsDying(n)", "p.CannotRun(n.Release)"}, "TestTranscripts/46"},
 		{removal{"running nodes before a rescue", " && len(p.peersFor(n, n.Release)) == 0", ""}, "TestTranscripts/89"},
-		{removal{"fleets that take turns to start nodes", "h.OthersStarting >=", "0 >="}, "TestManyFleetsThatDeployAtOnceTakeTurnsToStartNodes"},
+		{removal{"fleets that take turns to start nodes", "all-own >=", "0*own >="}, "TestManyFleetsThatDeployAtOnceTakeTurnsToStartNodes"},
+		{removal{"one allowance for a host's starts", "all < limit", "all < 99*limit"}, "TestFleetsThatLoseAllTheirNodesComeBackAsFastAsTheProcessorsAllow"},
+		{removal{"fewer starts on a host that is short of cores", "a.Short", "false"}, "TestFleetsThatLoseAllTheirNodesComeBackAsFastAsTheProcessorsAllow"},
+		{removal{"no start is thrown away for the silence of a host that is short of cores", "n.On.Allowance.Short", "false"}, "TestASupervisorThatWaitsForACoreLosesNoStart"},
+		{removal{"a node that waits for a core is not late", "age-n.Starved", "age"}, "TestASoundReleaseOnAStarvedHostIsNotLate"},
 		{removal{"stalling the writes that a handoff would chase", "ended != nil", "ended != nil && false"}, "TestAWriteThatAHandoffWouldChaseGoesToTheHeir"},
 	} {
 		mutants, scripted[m.safeguard] = append(mutants, m.removal), m.foundBy

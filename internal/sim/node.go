@@ -33,6 +33,8 @@ type node struct {
 	// The simulation's mu guards the rest.
 	listing host.Process
 	removed bool
+	// starved is as in host.State.
+	starved time.Duration
 	// queues serialises each cell's transactions, as a real node does.
 	queues map[string]chan struct{}
 	app
@@ -55,7 +57,7 @@ func (s *simulation) startNode(name, host string, release int) *node {
 
 // runNode is the life of a node's process.
 func (s *simulation) runNode(n *node, prefix, program string) {
-	if program == unready || clock.Sleep(n.Context(), n, s.pace.start) != nil {
+	if program == unready || clock.Sleep(n.Context(), n, s.pace.start) != nil || s.compute(n, s.pace.work) != nil {
 		return
 	}
 	if program == abort {

@@ -59,7 +59,12 @@ type simulation struct {
 }
 
 // pace is how long a host takes to fetch a program, a node to open its engine, and its process to outlive that engine.
-type pace struct{ fetch, start, exit time.Duration }
+type pace struct {
+	fetch, start, exit time.Duration
+	// work is the processor time that a start takes besides, of the cores that each host has to spare.
+	work  time.Duration
+	cores float64
+}
 
 func newSimulation(seed uint64) *simulation {
 	w := world.New(seed)

@@ -15,6 +15,7 @@ import (
 	"sync"
 	"sync/atomic"
 	"syscall"
+	"time"
 
 	"sluice.dev/sluice/internal/base/checked"
 	"sluice.dev/sluice/internal/base/proc"
@@ -87,6 +88,9 @@ type node struct {
 	guestCount atomic.Int64
 	// logNext is as in host.State.
 	logNext atomic.Uint64
+	// starved is as in host.State, and lived is the rest of its life. Only watchProcessors uses that.
+	starved atomic.Int64
+	lived   time.Duration
 	// offence is why the supervisor ended the node by itself.
 	offence atomic.Pointer[string]
 	// keyring names the keys that the node is known to have. Once the node is listed, rekeying guards it.

@@ -262,6 +262,7 @@ func (s *Supervisor) state() host.State {
 	state := host.State{
 		Name: s.config.Name, PID: os.Getpid(), Dir: s.OwnDir(), Cores: runtime.NumCPU(), StrictReads: true,
 		MaxNodes: s.config.MaxNodes, CannotConfine: s.cannotConfine(), Copies: new(s.copies.Space()), LogNext: map[string]uint64{},
+		Starved: map[string]time.Duration{},
 	}
 	s.mu.Lock()
 	state.Version, state.Leaving = s.version, s.leaving
@@ -271,6 +272,9 @@ func (s *Supervisor) state() host.State {
 		state.Processes = append(state.Processes, p)
 		if next := s.nodes[name].logNext.Load(); next > 0 {
 			state.LogNext[name] = next
+		}
+		if starved := s.nodes[name].starved.Load(); starved > 0 {
+			state.Starved[name] = time.Duration(starved)
 		}
 	}
 	s.mu.Unlock()

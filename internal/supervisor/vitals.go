@@ -89,6 +89,7 @@ func (s *Supervisor) watchProcessors() {
 		s.vitals.add(func(sums *host.Vitals) {
 			sums.Sampled, sums.Own, sums.Taken = sums.Sampled+span, sums.Own+own, sums.Taken+taken
 		})
+		s.noteStarved(last, next, residents)
 		last = next
 	}
 }

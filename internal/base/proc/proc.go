@@ -58,7 +58,9 @@ type Stat struct {
 	// Zombie says that the main thread has ended. Others may still run.
 	Zombie bool
 	// Stopped says that a signal or a debugger has paused the thread that was asked about.
-	Stopped       bool
+	Stopped bool
+	// Runnable says that this thread has a core, or waits for one.
+	Runnable      bool
 	Parent        int
 	Threads       int
 	Started       uint64
@@ -91,7 +93,7 @@ func statAt(procDir string, pid int) (Stat, error) {
 	s, err := p.Stat()
 	return Stat{
 		Processor: time.Duration(s.CPUTime() * float64(time.Second)),
-		Zombie:    s.State == "Z", Stopped: s.State == "T" || s.State == "t",
+		Zombie:    s.State == "Z", Stopped: s.State == "T" || s.State == "t", Runnable: s.State == "R",
 		Parent: s.PPID, Threads: s.NumThreads, Started: s.Starttime, ResidentBytes: int64(s.ResidentMemory()),
 	}, err
 }
@@ -107,6 +109,15 @@ func pids(listed procfs.Procs, _ error) []int {
 
 // Threads returns the IDs of a process's threads.
 func Threads(pid int) []int { return pids(procfs.AllThreads(pid)) }
+
+// WantsCore reports whether one of a process's threads has a core, or waits for one.
+func WantsCore(pid int) bool {
+	threads := fmt.Sprintf("%s/%d/task", procfs.DefaultMountPoint, pid)
+	return slices.ContainsFunc(Threads(pid), func(id int) bool {
+		stat, _ := statAt(threads, id) // One that has ended wants none.
+		return stat.Runnable
+	})
+}
 
 // Children returns the PIDs of this process's children.
 func Children() []int {

@@ -49,7 +49,7 @@ type Action struct {
 	Ranges      []keyspace.Range
 	Moves       []control.Move
 	Indirect    bool
-	// CanWait says that a start gives way to those of other fleets on its host.
+	// CanWait says that a start gives way to the others on its host.
 	CanWait bool
 	// Others are the nodes that a recovery may fence besides Node. Each has been given up on, or is by the same plan.
 	Others []string

@@ -42,9 +42,7 @@ type Node struct {
 	Symptom    Symptom
 	// Evicted says that it is to hand its cells to a node of its own release, on a host that is not slow.
 	Evicted bool
-	// Eased says that it is to leave a mildly slow host, as it would in a drain: after a copy, in its turn, and with the rollout if there is one.
-	Eased bool
-	// ShutOut says the same of a host that some gateway cannot reach.
+	// ShutOut says that it is to leave a host that some gateway cannot reach, as it would in a drain: after a copy, in its turn, and with the rollout if there is one.
 	ShutOut bool
 	// namedForTasks says that it has never reported to this leader, and that a holder's cells have lately had tasks on it.
 	namedForTasks bool
@@ -147,6 +145,10 @@ func (d *Fleet) emptySymptom(n *Node) Symptom {
 	switch {
 	case n.Retiring != 0:
 		return Symptom{"it hangs while stopping", blame.Blameless, d.Since(n.Retiring), d.graceLeft(n) + timing.Exit + d.Trips(timing.OrderTrips), 0}
+	// Its supervisor waits for a core too, and another start would make that worse.
+	// Safeguard: no start is thrown away for the silence of a host that is short of cores.
+	case n.On.Allowance.Short && (n.Report == nil && n.On.State == Silent || n.Report != nil && !n.Answers):
+		return Symptom{silent, blame.Blameless, d.fair(n.silentFor(d)), timing.Wedged, 0}
 	case n.Report == nil && n.On.State == Silent:
 		return Symptom{silent, blame.Blameless, d.Since(n.Born), timing.Dead, 0}
 	// Safeguard: no new node is blamed for a key that the leader cannot get either.
@@ -157,7 +159,7 @@ func (d *Fleet) emptySymptom(n *Node) Symptom {
 		if d.StoreInDoubt {
 			cause = blame.Storeless
 		}
-		return Symptom{"it did not become ready", cause, d.fair(d.Since(n.Born)), d.Record.Spec.Rollout.Thresholds.ReadyTimeout + d.Trips(timing.OrderTrips), 0}
+		return Symptom{"it did not become ready", cause, d.fair(d.StartTime(n.Node)), d.Record.Spec.Rollout.Thresholds.ReadyTimeout + d.Trips(timing.OrderTrips), 0}
 	case !n.Answers:
 		return Symptom{silent, blame.Blameless, d.fair(d.Since(n.SilentSince)), timing.Dead, 0}
 	case n.CannotSave:
@@ -189,6 +191,14 @@ func (d *Fleet) emptySymptom(n *Node) Symptom {
 		}
 	}
 	return Symptom{}
+}
+
+// silentFor is how long the node has not answered, or its host if it never has.
+func (n *Node) silentFor(d *Fleet) time.Duration {
+	if n.Report == nil {
+		return n.On.Away
+	}
+	return d.Since(n.SilentSince)
 }
 
 // SilentWithTasks reports whether a node had tasks when it last answered, or may have if it never did, and its host has not seen it end.

@@ -28,6 +28,8 @@ type Node struct {
 	Launching, Unanswered bool
 	// Born is when the process began, or when this leader first saw it.
 	Born time.Duration
+	// Starved is how long its host says that it waited for a core before its first report.
+	Starved time.Duration
 	// Ready is when this leader had its first report, and ReadyBefore when it last had that of another node of its release on its host.
 	Ready, ReadyBefore time.Duration
 	// For and Line are as in blame.Loss.

@@ -241,6 +241,7 @@ func (o *Fleet) Survey(hosts []Host, allTried bool) {
 		o.minute.began = o.Wall
 	}
 	o.noteHearings()
+	o.noteStarved()
 	o.Surveyed = o.Surveyed || allTried && !slices.ContainsFunc(o.Nodes, func(n *Node) bool {
 		return !n.Gone() && n.Report == nil && o.Since(n.Born) < timing.Survey
 	})
@@ -263,21 +264,14 @@ type Host struct {
 	// DropsStrictReads says that its nodes would not get that setting.
 	DropsStrictReads bool
 	// Busy is the share of its processor time that has lately been in use, or zero if that is not known.
-	Busy float64
-	// OthersStarting counts the nodes of other fleets that are starting there.
-	OthersStarting int
+	Busy      float64
+	Allowance Allowance
+	// Starved is as in host.State.
+	Starved map[string]time.Duration
 }
 
 // NodeMemory is what an empty node is taken to need.
 const NodeMemory = 64 << 20
-
-// BusyStarting reports whether a start that can wait must do so. Starting a node takes a core for a moment, so it waits
-// while other fleets' starts have half of the cores. A fleet never waits for its own, which its surge bounds.
-func (h *Host) BusyStarting() bool {
-	const fewest = 2
-	// Safeguard: fleets that take turns to start nodes.
-	return h.OthersStarting >= max(h.Cores/2, fewest)
-}
 
 // Debit counts a node that is starting. Its process is counted already if the host lists it.
 func (h *Host) Debit(confined, listed bool) {

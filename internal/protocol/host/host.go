@@ -120,6 +120,8 @@ type State struct {
 	Processes     []Process `json:"processes"`
 	// LogNext has, by a node's name, a slot below which its black box says that its log was saved. It changes without Version.
 	LogNext map[string]uint64 `json:"logNext,omitempty"`
+	// Starved has, by a node's name, how long it has waited for a core early in its life. It changes without Version, and a host of protocol 6 never tells.
+	Starved map[string]time.Duration `json:"starved,omitempty"`
 }
 
 // Process is a node on a host.

@@ -19,7 +19,7 @@ type Need struct {
 	Only string
 	// Urgent lets the node go on any host at all, if it must, and ignores the surge limit.
 	Urgent bool
-	// Awaited says that users suffer until the node runs, so its start does not wait for those of other fleets.
+	// Awaited says that users suffer until the node runs, so its start goes before those that can wait.
 	Awaited bool
 	// NotBefore delays the start. StartedSince rules out the spares that are older.
 	NotBefore, StartedSince time.Duration
@@ -90,6 +90,6 @@ type (
 func (r yetToStart) String() string {
 	return fmt.Sprintf("a node of release %d is yet to start", r.release)
 }
-func (r busyStarting) String() string { return r.host + " is starting the nodes of other fleets first" }
+func (r busyStarting) String() string { return r.host + " is starting other nodes first" }
 func (r starting) String() string     { return r.node + " is starting" }
 func (r unwell) String() string       { return r.node + " is not healthy" }

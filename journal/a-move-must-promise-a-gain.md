@@ -29,4 +29,7 @@ An empty host still comes back early if it is needed, or to make way for one tha
 
 ## What it costs
 
-Users of a host that is slow by 200 ms stay on it, and their fleet is `Degraded`, until an operator drains it. The judge's tests hold each symptom for ten minutes with a median of 66 ms, and no host is emptied. **This has not run at full size.**
+Users of a host that is slow by 200 ms stay on it, and their fleet is `Degraded`, until an operator drains it. So do those of one that loses a tenth of its packets: on real processes it was named, and kept for the two minutes watched.
+Its fault test had expected it to be emptied. That now expects the relay to leave it, and then makes it stand still too.
+
+The judge's tests hold each symptom for ten minutes with a median of 66 ms, and no host is emptied. **This has not run at full size.**

@@ -184,5 +184,5 @@ The simulation froze that host by accident: a fault that is switched off and on 
 
 ## Tests
 
-`TestAHostThatKeepsStandingStillIsNamedAndEmptied`, `TestAHostThatLosesPacketsIsNamedAndEmptied` and `TestALeaderThatLosesPacketsStepsDownAndBlamesNoNode` run real processes. The simulation has four transcripts
+`TestAHostThatKeepsStandingStillIsNamedAndEmptied`, `TestAHostThatLosesPacketsIsNamedAndEmptiedOnceItsUsersWait` and `TestALeaderThatLosesPacketsStepsDownAndBlamesNoNode` run real processes. The simulation has four transcripts
 whose names begin with `slow-`, and the seeds `Sick`, in which an operator deploys, scales and drains beside a slow host. Its other scenarios take no pulses, and none has gateways, so the mild symptoms are tried only in package `slowhost` and above.

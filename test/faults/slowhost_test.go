@@ -30,13 +30,18 @@ func needLoss(t *testing.T) {
 	}
 }
 
-// expectEmptied makes the relay's host slow, and leaves it so through a rollout.
-func expectEmptied(t *testing.T, cause fleet.SlowCause, slowDown func(*testcluster.Machine) (heal func())) {
+// expectEmptied makes the relay's host slow, and leaves it so through a rollout. Unless worsen is nil, its users suffer only from that.
+func expectEmptied(t *testing.T, cause fleet.SlowCause, slowDown, worsen func(*testcluster.Machine) (heal func())) {
 	l := startLab(t, testcluster.LabOptions{})
 	load := serve(t, l, settings(5, noWatch), 200)
 	sick := awaitLanes(l, load)
 	heal := slowDown(sick)
 	awaitSlow(l, sick, cause)
+	healWorse := func() {}
+	if worsen != nil {
+		testcluster.Await(l.Cluster, func() (*testcluster.Machine, error) { return awaitLanes(l, load), nil }, func(relay *testcluster.Machine) bool { return relay != sick })
+		healWorse = worsen(sick)
+	}
 	awaitStatus(t, l, func(s fleet.Status) bool { return !servesOn(s, sick) && s.Health == fleet.Healthy })
 	if awaitLanes(l, load) == sick {
 		t.Error("the slow host is still the relay")
@@ -45,17 +50,18 @@ func expectEmptied(t *testing.T, cause fleet.SlowCause, slowDown func(*testclust
 	if s := awaitStatus(t, l, func(s fleet.Status) bool { return s.Done }); servesOn(s, sick) {
 		t.Errorf("a rollout has put cells back on the slow host: %+v", s.NodeList)
 	}
+	healWorse()
 	heal()
 	load.verify()
 }
 
 func TestAHostThatKeepsStandingStillIsNamedAndEmptied(t *testing.T) {
-	expectEmptied(t, fleet.SlowProcessor, (*testcluster.Machine).Stutter)
+	expectEmptied(t, fleet.SlowProcessor, (*testcluster.Machine).Stutter, nil)
 }
 
-func TestAHostThatLosesPacketsIsNamedAndEmptied(t *testing.T) {
+func TestAHostThatLosesPacketsIsNamedAndEmptiedOnceItsUsersWait(t *testing.T) {
 	needLoss(t)
-	expectEmptied(t, fleet.SlowNetwork, func(m *testcluster.Machine) func() { return m.LosePackets(10) })
+	expectEmptied(t, fleet.SlowNetwork, func(m *testcluster.Machine) func() { return m.LosePackets(10) }, (*testcluster.Machine).Stutter)
 }
 
 // With -long it logs the figures of docs/figures.md.

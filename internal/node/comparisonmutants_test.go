@@ -6,6 +6,9 @@ func TestAComparisonGoesWrongWithoutEachSafeguard(t *testing.T) {
 	failWithout(t, []removal{
 		{"a stale cache is no difference", "all[0].Met &&", "false &&", "TestAQuietFleetsStandingSampleShowsWhatDiffers"},
 		{"a write that now does nothing is no trial", "s.isOld() && old.Wrote == nil", "false", "TestAnInheritedWriteThatTheOldReleaseNoLongerDoesLeavesItsRouteUntested"},
+		{"a stale cache is no reason to leave a write uncompared", "if all[0].Met {", "if false {", "TestAFreshWriteThatTheOldReleaseDoesNotRepeatIsNamedUnlessAStaleCacheExplainsThat"},
+		{"a route that can have no sample which counts holds nothing", "p.round.isFresh(s) &&", "false &&", "TestAFreshWriteThatTheOldReleaseDoesNotRepeatIsNamedUnlessAStaleCacheExplainsThat"},
+		{"an order that is older than a purge brings nothing of the cell back", "t.round.purges,", "t.round.purges[:0],", "TestARoundRunsNoStoredSampleOfACellThatItsNodeHasPurged"},
 		{"a sample that differed is tried again", "owed := !d.cleared", "owed := false && !d.cleared", "TestASampleThatDifferedIsTriedByTheNextComparisonThoughOthersHaveTakenItsPlace"},
 		{"a trial does not wait for retries", "calls.endAfterCall(ctx)", "context.WithCancel(ctx)", "TestAnEventThatWaitsToRepeatACallEndsItsTrialAndWhatItSentIsCompared"},
 		{"a doubt outlasts its round", "doubts.openIn(known)", "doubts.openIn(nil)", "TestALaterRoundSettlesADoubtWhoseRepeatsWereCutOff"},

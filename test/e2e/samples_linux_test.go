@@ -83,10 +83,15 @@ func (p pinning) awaitStored(count int) {
 // wantHeld deploys a program that must come to wait, with some words in what is printed.
 func (p pinning) wantHeld(version string, words ...string) {
 	p.t.Helper()
-	out, err := p.Rig.Run(p.Context(), "deploy", fleet, p.program(version), "--wait")
+	p.wantProgramHeld(p.program(version), words...)
+}
+
+func (p pinning) wantProgramHeld(program string, words ...string) {
+	p.t.Helper()
+	out, err := p.Rig.Run(p.Context(), "deploy", fleet, program, "--wait")
 	exit, _ := errors.AsType[*rig.ExitError](err)
 	if exit == nil || exit.Code != 1 {
-		p.t.Fatalf("%s printed %s, and ended with %v", version, out, err)
+		p.t.Fatalf("%s printed %s, and ended with %v", program, out, err)
 	}
 	for _, want := range words {
 		if said := string(out) + exit.Stderr; !strings.Contains(strings.Join(strings.Fields(said), " "), want) {

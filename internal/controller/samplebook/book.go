@@ -254,9 +254,11 @@ func afterRollout(s *samples.Stored, release fleet.Release, p fleet.Progress) bo
 	endsOtherwise := func(d compare.Difference) bool {
 		return d.Route == s.Route && (d.Kind == compare.Unfinished || d.Kind == compare.Status || d.Kind == compare.LetsIn)
 	}
+	isUnrepeatable := func(g compare.Gap) bool { return g.Route == s.Route && g.Why == compare.Unrepeatable && !g.Partly }
 	if s.Release < release.Number {
 		undone := release.RollbackTo != 0 && s.Release > release.RollbackTo || p.Verdict(s.Release) != ""
-		s.Excused = s.Excused || undone || compared != nil && slices.ContainsFunc(compared.Differences, endsOtherwise)
+		waived := compared != nil && (slices.ContainsFunc(compared.Differences, endsOtherwise) || slices.ContainsFunc(compared.Gaps, isUnrepeatable))
+		s.Excused = s.Excused || undone || waived
 	}
 	if compared != nil && s.DifferedFrom < release.Number {
 		s.DifferedFrom = 0

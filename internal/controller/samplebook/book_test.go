@@ -241,3 +241,15 @@ func TestAcceptingARouteExcusesItsSamplesUntilItIsNextCalled(t *testing.T) {
 		t.Error("the route's next call is not stored")
 	}
 }
+
+func TestARouteNoneOfWhoseWritesCanBeRepeatedHasItsSamplesExcused(t *testing.T) {
+	for _, partly := range []bool{false, true} {
+		s := newScene()
+		s.store(t, s.offerOf("DELETE /", 1, 1))
+		compared := fleet.Comparison{Gaps: []compare.Gap{{Route: "DELETE /", Why: compare.Unrepeatable, Partly: partly}}}
+		s.record.Progress.Rollout = fleet.Rollout{Release: 2, Steps: 1, Comparison: &compared}
+		if s.wait(time.Second); s.saved[0].Excused == partly {
+			t.Errorf("other samples were compared: %v, and it is excused: %v", partly, s.saved[0].Excused)
+		}
+	}
+}

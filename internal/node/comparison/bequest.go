@@ -36,6 +36,11 @@ type purge struct {
 
 func (p purge) isOld() bool { return time.Since(p.at) >= purgeShadow }
 
+// isErasedBy reports whether a stored sample, which has been fetched, has something that a purge was to erase.
+func (s *sample) isErasedBy(p purge) bool {
+	return s.stored != nil && s.trial.Cell != "" && s.kept.Before(p.at) && slices.ContainsFunc(s.cells(), p.has)
+}
+
 // hasJustPurged needs mu.
 func (svc *Service) hasJustPurged(cell string) bool {
 	return slices.ContainsFunc(svc.purges, func(p purge) bool { return !p.isOld() && p.has(cell) })

@@ -39,6 +39,8 @@ type round struct {
 	spent ledger
 	// unsettled has the samples of the doubts that earlier rounds have left, until they are taken.
 	unsettled []*sample
+	// purges are the node's as the round began. The order may still list their cells' stored samples.
+	purges []purge
 	// hasHugeCell says that one of the holder's cells is too large to be tried.
 	hasHugeCell bool
 	// known adds the round's findings to the order's.
@@ -59,9 +61,10 @@ type duty struct {
 }
 
 // startRound begins once the last round, if any, has ended. If a purge has stopped that in the same order, the new one goes on from there.
+// The caller has the service's lock.
 func startRound(svc *Service, order control.ComparisonOrder, last *round) *round {
 	r := &round{service: svc, order: order, ended: make(chan struct{}), found: control.Comparison{Set: order.Set, Comparing: true, Findings: compare.Findings{}, Missed: map[uint32]string{}, Stored: map[string]bool{}}}
-	r.ordered, r.tried = time.Now(), map[duty]bool{}
+	r.ordered, r.tried, r.purges = time.Now(), map[duty]bool{}, slices.Clone(svc.purges)
 	if last != nil && last.order.Set == order.Set {
 		<-last.ended
 		r.ordered, r.found.Began, r.found.Findings = last.ordered, last.found.Began, last.report().Findings

@@ -26,6 +26,8 @@ type trio struct {
 	latest map[string][2]*sample
 	// surveyed has the route and the cell of each sample that survey has made.
 	surveyed map[[2]string]bool
+	// refreshed has the routes of which a write has been given fresh processes, to see whether those repeat it.
+	refreshed map[string]bool
 	// migrates says that the new release has been seen to add migrations.
 	migrates bool
 	// answers has those that other cells have given to the runs of the present sample.
@@ -40,7 +42,7 @@ func newTrio(r *round) *trio {
 	set := r.order.Set
 	return &trio{
 		round: r, old: at(set.Old), new: at(set.New), again: at(set.Again),
-		words: newWords(r.service.kernel.Program), latest: map[string][2]*sample{}, surveyed: map[[2]string]bool{},
+		words: newWords(r.service.kernel.Program), latest: map[string][2]*sample{}, surveyed: map[[2]string]bool{}, refreshed: map[string]bool{},
 	}
 }
 
@@ -114,6 +116,10 @@ func (t *trio) settle(kept *sample, route string, served compare.Ending, observe
 // compare returns the size of the cell that it has sent, and why the sample was not compared, if it was not.
 func (t *trio) compare(ctx context.Context, kept *sample) (cellBytes int, skip compare.Skip, err error) {
 	s, unfetched := t.round.service.fetch(ctx, *kept)
+	// Safeguard: an order that is older than a purge brings nothing of the cell back.
+	if slices.ContainsFunc(t.round.purges, s.isErasedBy) {
+		s, unfetched = *kept, compare.NoSample
+	}
 	t.sample, t.observed, t.answers = &s, results{}, s.answers(t.round.service.Ask)
 	switch {
 	case unfetched != "":
@@ -144,17 +150,17 @@ func (t *trio) compareEvent(ctx context.Context, kept *sample, s sample) (cellBy
 	s.trial.Route = route
 	reads, words := t.round.service.samples.reads(s.trial.Cell, sequelReads), t.words.of(ctx, s.trial)
 	var last results
-	shown := map[compare.Spot]bool{}
+	shown, replay := map[compare.Spot]bool{}, replay{trio: t, sample: &s, callers: callers, words: words}
 	defer t.noteLatest(kept)
 	skipped, err := t.settle(kept, route, s.served, func() (compare.Observation, error) {
 		if skip != "" {
 			return compare.Observation{Skip: skip}, context.Cause(ctx)
 		}
-		all, seen, err := t.runWithTasks(ctx, s, callers, words)
+		all, seen, err := replay.run(ctx)
 		// The cell lagged behind the old release. Only what the new one does from there on is its own doing.
 		if err == nil && all[0].Migrated != nil {
 			s.trial.File = patch.Merge(all[0].Migrated).Apply(slices.Clone(s.trial.File))
-			all, seen, err = t.runWithTasks(ctx, s, callers, words)
+			all, seen, err = replay.run(ctx)
 		}
 		if err != nil {
 			return seen, err
@@ -163,8 +169,10 @@ func (t *trio) compareEvent(ctx context.Context, kept *sample, s sample) (cellBy
 		if s.stored != nil && all[1].Ending == compare.Fails && all[1].Columns == nil && all[1].Migrations > all[0].Migrations {
 			return compare.Observation{Skip: s.unmigratable()}, nil
 		}
-		if last[0].Ending == "" && s.isSpent(all, seen) {
-			seen = compare.Observation{Skip: compare.Untested}
+		if last[0].Ending == "" {
+			if all, seen, err = replay.repeat(ctx, all, seen); err != nil {
+				return seen, err
+			}
 		}
 		last = all
 		t.observed, seen = t.confirm(ctx, s, all, seen, shown, words)
@@ -175,7 +183,7 @@ func (t *trio) compareEvent(ctx context.Context, kept *sample, s sample) (cellBy
 		back, err := t.wayBack(ctx, s.trial, t.sequels(s.trial, all, reads), all)
 		return seen.With(back), err
 	})
-	if s.wrote && (skipped == compare.Untested || last[1].Ending != "" && last[1].Ending != s.served && !last[1].ReachedOut) {
+	if s.wrote && (skipped == compare.Untested || skipped == compare.Unrepeatable || last[1].Ending != "" && last[1].Ending != s.served && !last[1].ReachedOut) {
 		t.round.service.samples.mark(kept, func(s *slot) { s.spent = true })
 	}
 	switch {
@@ -217,7 +225,7 @@ func (t *trio) runWithTasks(ctx context.Context, s sample, callers [3]sealed.Cal
 	if tasks := all[0].Tasks; tasks == 0 || all[1].Tasks != tasks || all[2].Tasks != tasks {
 		return all, seen, nil
 	}
-	ended, err := t.run(ctx, sealed.Trial{Task: sealed.RunTasks}, callers)
+	ended, err := t.run(ctx, sealed.Trial{Task: sealed.RunTasks, Lag: s.trial.Lag}, callers)
 	return all, seen.With(ended.runs("").Tasks(words)), err
 }
 
@@ -231,17 +239,6 @@ func (s *sample) unmigratable() compare.Skip {
 
 // isOld reports whether the sample's state, time or release may be far from those that the old release's nodes have now.
 func (s *sample) isOld() bool { return s.outdated || s.stored != nil }
-
-// isSpent reports whether the runs of a write have shown nothing of it, since the old release no longer does what it did when the event was real.
-// A release that works where the old one has ceased to is a repair.
-func (s *sample) isSpent(all results, seen compare.Observation) bool {
-	old, repairs := all[0], all[0].Ending == compare.Fails && all[1].Ending.Works()
-	if !s.wrote || !s.served.Works() || repairs || seen.Skip.SaysNothing() || seen.Skip == compare.NeedsNetwork || len(seen.Differing()) > 0 {
-		return false
-	}
-	// Safeguard: a write that now does nothing is no trial.
-	return old.Ending != s.served && all[2].Ending != s.served || s.isOld() && old.Wrote == nil
-}
 
 // explain returns why a sample was not compared, given how the new release ended and how long the three runs took.
 func (t *trio) explain(s *sample, skip compare.Skip, now compare.Ending, took time.Duration) compare.Skip {

@@ -104,6 +104,18 @@ func (e *event) frame() []byte {
 	return putStatus(w.Text(e.Name).Bytes(e.Data).Flag(e.Binary), e.Failure).Frame()
 }
 
+// withLag puts a frame before the event's that sets the guest's clock, if the event is a trial's.
+func (e *event) withLag(g *guest, frame []byte) []byte {
+	if g.version == wire.OldestVersion {
+		return frame
+	}
+	lag, inTrial := sealed.TakeLag(e.ctx)
+	if !inTrial {
+		return frame
+	}
+	return append(wire.New(wire.Lag, nobody).Int(lag.Milliseconds()).Frame(), frame...)
+}
+
 // finish sets the event's result, unless it has one. It needs Runtime.mu.
 func (e *event) finish(outcome app.Outcome, failure error) {
 	if e.finished {

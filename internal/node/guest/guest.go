@@ -23,7 +23,7 @@ type guest struct {
 	runtime *Runtime
 	lane    *lane
 	process launch.Guest
-	// calls and the protocol's version belong to the goroutine that is in read.
+	// calls belongs to the goroutine that is in read. That sets the protocol's version before the guest is ready.
 	calls   *bufio.Reader
 	version uint32
 	output  *output

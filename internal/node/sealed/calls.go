@@ -63,6 +63,8 @@ type Trial struct {
 	Condense bool
 	// Patience is how long the app may take, unless its own limit is less.
 	Patience time.Duration
+	// Lag is how far the app's clock is set back, if its runtime can do that.
+	Lag time.Duration
 
 	Request *link.Request
 	Caller  Caller
@@ -87,6 +89,8 @@ type Result struct {
 	Primed int
 	// Met says that the process had run an event of the cell before, so that the app may remember something of it.
 	Met bool
+	// Lags says that the app's runtime has set its clock back by the trial's Lag.
+	Lags bool
 	// Columns are those that the outcome is in, and Migrations is how many the release has.
 	Columns    celldb.Columns
 	Migrations int

@@ -124,6 +124,7 @@ func (s *server) try(ctx context.Context, t Trial) (result Result, _ error) {
 	s.trying.Lock()
 	defer s.trying.Unlock()
 	ctx, calls := noteCalls(ctx)
+	ctx, lag := withLag(ctx, t.Lag)
 	if t.Task == RunTasks {
 		last, open := s.last, new(openQuestions)
 		answers := question.NewTranscript(t.Answers, open.note)
@@ -141,6 +142,7 @@ func (s *server) try(ctx context.Context, t Trial) (result Result, _ error) {
 			result.Met, s.met[t.Cell] = s.met[t.Cell], true
 		}
 	}
+	result.Lags = lag.taken.Load()
 	result.Calls, result.ReachedOut, result.Primed = calls.end(), result.ReachedOut || calls.withheld.Load(), s.primed
 	return result, nil
 }

@@ -48,6 +48,7 @@ const (
 	FailsSealed    Skip = "it fails only when it is sealed"
 	OutOfDate      Skip = "the old release now refuses it too"
 	Untested       Skip = "the old release no longer does what the real write did"
+	Unrepeatable   Skip = "the old release does not repeat even a fresh write, as when a session is in its memory"
 	OldState       Skip = "the new migrations fail on its cell as that was then"
 	NoSample       Skip = "no recent request was kept"
 	NoTime         Skip = "no time was left"
@@ -402,6 +403,9 @@ func (f Findings) Gaps() (all []Gap) {
 		weight := func(why Skip) int {
 			if why == NoSample || why == NoTime || why == Untested && r.Writes > 0 {
 				return 0
+			}
+			if why == Unrepeatable && r.Compared == 0 { // It explains the others.
+				return math.MaxInt
 			}
 			return r.Skipped[why]
 		}

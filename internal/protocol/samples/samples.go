@@ -83,7 +83,7 @@ type Stored struct {
 	Release int       `json:"release"`
 	// DifferedFrom, unless zero, is a release from which another has differed on this sample. It is then kept, and tried by itself.
 	DifferedFrom int `json:"differedFrom,omitempty"`
-	// Excused says that its route was changed or accepted untested since. The sample is still tried, but no release waits for that.
+	// Excused says that its route was changed, accepted untested or found unrepeatable since. The sample is still tried, but no release waits for that.
 	Excused bool `json:"excused,omitempty"`
 }
 

@@ -8,6 +8,7 @@ import { disownSharedConnections } from "./connections.js";
 import { handle, kindsOf } from "./events.js";
 import { describeDecodedBodies } from "./fetched.js";
 import { shieldImmediates } from "./interrupts.js";
+import { allowLag, setLag } from "./lag.js";
 import { admitStandIns } from "./light.js";
 import { reportMemory } from "./memory.js";
 import { drop } from "./memos.js";
@@ -36,6 +37,7 @@ export function serve(load: () => Promise<{ default?: unknown }>): void {
   containFailures();
   labelConsole();
   withholdCalls();
+  allowLag();
   runAs(background, () => {
     load()
       .then(async (module) => {
@@ -88,6 +90,8 @@ function take(app: App | undefined, frames: Reader[]): void {
       drop(frame);
     } else if (frame.type === Type.stepped) {
       stepped(frame);
+    } else if (frame.type === Type.lag) {
+      setLag(frame);
     } else if (frame.type === Type.event && app) {
       receive(frame.event);
       if (!cancelled.has(frame.event)) {

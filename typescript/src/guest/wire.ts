@@ -5,7 +5,7 @@ export const version = 3;
 
 // prettier-ignore
 export const Type = {
-  event: 1, cancel: 2, reply: 3, settle: 4, drop: 5, stepped: 6,
+  event: 1, cancel: 2, reply: 3, settle: 4, drop: 5, stepped: 6, lag: 7,
   hello: 16, enter: 17, idle: 18, memory: 19, fault: 20, done: 21, fail: 22, route: 23,
   head: 24, body: 25, query: 26, more: 27, close: 28, effect: 29, await: 30, memo: 31, step: 32, withheld: 33, log: 34, late: 35, doubt: 36,
 } as const;

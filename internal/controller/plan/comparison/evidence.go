@@ -232,10 +232,13 @@ func (t try) shortfall(s subject, e evidence, suspects []string) (c fleet.Compar
 	unrun := t.unrun(s, e)
 	// Safeguard: a route of whose writes none has counted is unfinished.
 	untested := e.untested()
-	routes := slices.Concat(slices.Sorted(maps.Keys(untried)), missed, unrun, untested, e.uncleared(s, suspects))
+	uncleared := e.uncleared(s, suspects)
+	routes := slices.Concat(slices.Sorted(maps.Keys(untried)), missed, unrun, untested, uncleared)
 	// Safeguard: a comparison that holders did not finish is unfinished.
 	if tooMuch {
-		routes = []string{everyRoute}
+		// The next comparison knows only from these rows of routes whose samples have gone.
+		lost := slices.DeleteFunc(slices.Sorted(maps.Keys(untried)), func(route string) bool { return slices.ContainsFunc(untried[route], s.holds) })
+		routes = slices.Concat([]string{everyRoute}, lost, uncleared)
 	}
 	for _, route := range routes {
 		c.Differences = append(c.Differences, compare.Difference{Route: route, Spot: compare.Spot{Kind: compare.Unfinished}})

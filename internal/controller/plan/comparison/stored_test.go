@@ -2,9 +2,11 @@ package comparison
 
 import (
 	"fmt"
+	"strings"
 	"testing"
 	"time"
 
+	"sluice.dev/sluice/internal/controller/judge"
 	"sluice.dev/sluice/internal/protocol/compare"
 	"sluice.dev/sluice/internal/protocol/control"
 	"sluice.dev/sluice/internal/protocol/fleet"
@@ -168,5 +170,30 @@ func TestSlowStoredSamplesGetFurtherTriesWhileEachRunsMore(t *testing.T) {
 	}
 	if held := heldFor(s.finish(t)); held != "" {
 		t.Errorf("it is held for %q", held)
+	}
+}
+
+func TestAWaitForEveryRouteStillNamesThoseThatOtherRequestsMustNotSettle(t *testing.T) {
+	for name, lose := range map[string]func(*stage){
+		"it has differed, and all samples have gone": func(s *stage) {
+			s.Tallies[1], s.Record.Progress.Rollout.Suspects = judge.Tally{All: judge.Counts{Requests: 100}}, owed
+		},
+		"its only holder is lost, and the heir has no sample": func(s *stage) {
+			s.holder = always(control.Comparison{Comparing: true, Owed: owed})
+			s.run(time.Second)
+			s.Nodes[0].Name, s.Tallies[1] = "heir", judge.Tally{All: judge.Counts{Requests: 100}}
+		},
+	} {
+		s := newStage(1, 1)
+		lose(s)
+		s.holder = always(idle)
+		s.finish(t)
+		for range 1500 {
+			s.step()
+			s.Nodes[0].Report.Traffic.Requests = 1
+		}
+		if held := heldFor(s.Result); !strings.Contains(held, forRoute) {
+			t.Errorf("%s: once another route has been called, it is held for %q", name, held)
+		}
 	}
 }

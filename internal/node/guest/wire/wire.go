@@ -24,6 +24,7 @@ const (
 	Settle
 	Drop
 	Stepped
+	Lag
 )
 
 // These go from the guest to the node.

@@ -78,7 +78,7 @@ One more map shifted every later random value, and a downloaded toolchain or a p
 By count, and not measured on a bill. A request pays nothing new, but for keeping the answers to its questions. A replacement is two writes, a listing and a deletion.
 A fleet of 100 busy shapes makes 400 a day, so 1,200 paid requests, or 0.6 cents at S3's $0.005 a thousand. A fleet at rest lists its samples once an hour.
 
-A comparison has about twice as many shapes that it must try, so a starved host needs its second try more often. A route whose handler checks a token's age or a session in memory is untested, and now holds where it was only named.
+A comparison has about twice as many shapes that it must try, so a starved host needs its second try more often. A route whose handler checked a token's age or a session in memory was untested, and held where 0.5.0 only named it. [Most of that is mended](bug-ordinary-logins-hold-releases.md).
 
 One run of the set `develop` (2 nodes, 200 cells, on a machine under a load of about 100) stopped or held 24 of its 25 bad releases, and none of the 11 harmless ones. `body-unclosed` passed, as before.
 
@@ -90,7 +90,7 @@ If no other node has one of that route, nothing is left that could be compared. 
 ## What is next, in order
 
 1. **Save each sample's result** in the rollout's record or beside the index, so that a new leader goes on. Today it starts over, on the same list. `storedRuns` is the thing to save, with the findings.
-2. **Run a sample at its own time.** The object has `At`, which nothing reads yet. Add it to `sealed.Trial`, and give it to SQLite's clock and to the guest. Until then a token that a handler checks itself expires, and its route is untested once.
+2. **Run a sample at its own time.** TypeScript's `Date` [now does](bug-ordinary-logins-hold-releases.md), where the present time fails. SQLite's clock has yet to get `sealed.Trial.Lag`.
 3. **Move `trio` to the supervisor.** It needs `sealed.Trial` and `Result` in `protocol`, the program's words from the old sealed process, a way to put questions, and a call by which a node supplies fresh samples.
    Then delete `round`, `shapes`, `doubts`, `bequest` and `sealed/turns`, and with protocol 6 also the controller's `evidence` and `try`.
 4. **`dev --replay`** can read what `rollout diff --save` writes: `sample.json` is a `samples.Example`. It has a client's request in full, but not yet a letter, a socket's message or other cells' answers.

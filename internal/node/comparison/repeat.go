@@ -39,7 +39,7 @@ func (p *replay) run(ctx context.Context) (results, compare.Observation, error) 
 // repeat takes a sample's first runs, and returns those that are to count. A difference that shows at the present time stands.
 func (p *replay) repeat(ctx context.Context, all results, seen compare.Observation) (_ results, _ compare.Observation, err error) {
 	s, lags := p.sample, !slices.ContainsFunc(all[:], func(r sealed.Result) bool { return !r.Lags })
-	// Safeguard: a sample is run at its own time.
+	// A token may have expired since.
 	if lags && s.isUnrepeated(all, seen) {
 		p.ownTime = true
 		if all, seen, err = p.run(ctx); err != nil {

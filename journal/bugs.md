@@ -158,6 +158,9 @@ and [the journal's index](README.md) has the design decisions.
 - [A drain made a sound release wait](bug-drain-leaves-large-samples-behind.md)
 - [A trial's question left a stub in a live cell's memos](bug-rehearsed-question-leaves-a-memo.md)
 - [A wait for samples blamed a node that was not lost](bug-wait-for-samples-blames-a-lost-node.md)
+- [Ordinary logins held sound releases](bug-ordinary-logins-hold-releases.md)
+- [A wait for every route forgot the routes that mattered](bug-wait-for-every-route-forgets-routes.md)
+- [A comparison could bring a purged cell's sample back](bug-round-fetches-a-purged-sample.md)
 
 ## Failures and clocks
 

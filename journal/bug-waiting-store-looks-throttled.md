@@ -8,4 +8,6 @@ Counting the code in each node's gauge was the other way, but nodes of 0.5.0 wou
 
 A controller that starts during the wait serves no command yet. Its log has the message, and `sluice up` prints it after 15 s.
 
-**Test.** `TestAStoreThatRestartsBesideADeadControllerWaitsForAPerson`.
+A move whose old store restarted after it was closed also hung without a word, and no controller runs there to vouch. It now names the command, and goes on after it.
+
+**Tests.** `TestAStoreThatRestartsBesideADeadControllerWaitsForAPerson` and `TestAMoveSaysThatItsOldStoreHasRestartedAndGoesOnOnceThatIsAccepted`.

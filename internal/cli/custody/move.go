@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"slices"
 	"strings"
+	"sync"
 	"time"
 
 	"sluice.dev/sluice/internal/base/bucket"
@@ -210,6 +211,10 @@ func (m *move) transfer(ctx context.Context) error {
 
 // settle fences and copies until a pass finds nothing to do. A node that is fenced can still swap a lease and delete its packs, until it notices.
 func (m *move) settle(ctx context.Context, objects *mirror) error {
+	watching, stop := context.WithCancel(ctx)
+	var watcher sync.WaitGroup
+	watcher.Go(func() { m.tellOfRestart(watching) })
+	defer func() { stop(); watcher.Wait() }()
 	for passes := 1; ; passes++ {
 		if err := m.checkNotCancelled(ctx); err != nil {
 			return err
@@ -230,6 +235,16 @@ func (m *move) settle(ctx context.Context, objects *mirror) error {
 		m.Progress("Fenced %d nodes, and copied %d changes.", fenced, len(changed))
 		if err := clock.Sleep(ctx, m.from.Clock, passPause); err != nil {
 			return err
+		}
+	}
+}
+
+// tellOfRestart says why a fence waits if the old store has restarted. It is closed, so no controller will vouch for it.
+func (m *move) tellOfRestart(ctx context.Context) {
+	for len(m.from.standings) > 0 && clock.Sleep(ctx, m.from.Clock, 2*passPause) == nil {
+		if standings, _ := m.from.config.Store.Standings(ctx); slices.ContainsFunc(standings, isWaiting) { // It may be down.
+			m.Progress("The old store has restarted. If it has its newest data, run `sluice store accept` with the old cluster file, and this goes on.")
+			return
 		}
 	}
 }

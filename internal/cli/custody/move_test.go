@@ -9,8 +9,10 @@ import (
 	"strings"
 	"sync"
 	"testing"
+	"time"
 
 	"sluice.dev/sluice/internal/base/bucket"
+	"sluice.dev/sluice/internal/base/bucket/wire"
 	"sluice.dev/sluice/internal/base/clock"
 	"sluice.dev/sluice/internal/base/record"
 	"sluice.dev/sluice/internal/engine/nodelog"
@@ -186,5 +188,29 @@ func TestRepeatingAnOldMoveDoesNotOpenThePartOfALaterOne(t *testing.T) {
 	repeat("during a move back")
 	if _, err := b.CheckHome(ctx, b.objects); !errors.Is(err, cluster.ErrClosed) {
 		t.Errorf("a second store is open beside the cluster's: %v", err)
+	}
+}
+
+// No controller runs on a closed store, so only a person can vouch for it.
+func TestAMoveSaysThatItsOldStoreHasRestartedAndGoesOnOnceThatIsAccepted(t *testing.T) {
+	t.Parallel()
+	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+	defer cancel()
+	server := storetest.StartAt(t, t.TempDir(), "127.0.0.1:0", cluster.WorthPrefixes()...)
+	from, to := placeOf(t, "ours", server, "").inUse(t).put(t, wire.WitnessPrefix+"w", []byte("1")), placeOf(t, "ours", storetest.Start(t), "")
+	data := record.Store{Bucket: bucket.Within(from.objects.Bucket, cluster.DataPrefix("1")), Clock: clock.System()}
+	testkit.Must(record.Swap(ctx, data, nodelog.StateKey("n"), record.Record[nodelog.State]{}, nodelog.State{Phase: nodelog.Open}))
+	_, err := moveTo(ctx, from, to, func(format string, _ ...any) {
+		if strings.Contains(format, "Closing the old store") {
+			server.Stop()
+			storetest.StartAt(t, server.Dir, server.Addr, cluster.WorthPrefixes()...)
+		} else if strings.Contains(format, "sluice store accept") {
+			if _, err := Accept(ctx, from.Config, AcceptOptions{Progress: t.Logf}); err != nil {
+				t.Error(err)
+			}
+		}
+	})
+	if err != nil {
+		t.Error(err)
 	}
 }

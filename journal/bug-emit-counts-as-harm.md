@@ -53,3 +53,6 @@ The same goes for an idle write that shares a step with a migration's backfill. 
 If it is not repeatable, the states differ, and the cell is taken.
 
 **Test.** `TestARestoreCostsNoLaterWriteForAWriteThatChangedNoValue`, `TestARestoreComparesValuesAcrossTheReleasesMigrations`, `TestValuesAreTheSameWhereverTheirBytesLie`, `TestARestoreTakesOnlyTheCellsThatTheReleaseChanged`, `TestSluicesOwnWritesNeitherHideTheAppsNorPassForThem` and `TestOnlyARealChangeIsTheAppsWrite`.
+
+**A rollback's count compares no values.** It used the restore's own plan, which now opens two past states of every written cell. By reading, that would load the nodes just after a rollback, and use up the count's 3 s.
+So it goes by the commits alone, as before, and may count a cell that the restore then leaves.

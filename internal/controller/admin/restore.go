@@ -363,7 +363,7 @@ func (s *server) listOutcome(ctx context.Context, ref RestoreRef, w io.Writer) e
 	return writeListing(w, ListingLine{Status: &report.Status}, report.Rows, restore.ListLetters(report.Letters))
 }
 
-// planUndo counts with the very plan that the restore of its scope would have.
+// planUndo counts with the plan that the restore of its scope would have, but opens no cell: the nodes have only just been replaced.
 func (s *server) planUndo(ctx context.Context, q UndoQuery) (undo UndoPlan, _ error) {
 	f, err := s.Controller.Fleet(q.Fleet)
 	if err != nil {
@@ -377,7 +377,7 @@ func (s *server) planUndo(ctx context.Context, q UndoQuery) (undo UndoPlan, _ er
 	undo.Scope = cellops.Scope{Point: cellops.Point{BeforeRelease: first}, Through: last}
 	ctx, cancel := context.WithTimeout(ctx, undoPatience)
 	defer cancel()
-	planned, err := s.planRestore(ctx, RestoreQuery{Ref: q.Ref, RestoreRequest: fleet.RestoreRequest{Scope: undo.Scope}})
+	planned, err := s.planRestore(ctx, RestoreQuery{Ref: q.Ref, RestoreRequest: fleet.RestoreRequest{Scope: undo.Scope, Unopened: true}})
 	if err == nil {
 		undo.Cells = &planned.plan.Cells
 	} else if errors.As(err, new(fleet.InvalidError)) { // There is no history to go back in.

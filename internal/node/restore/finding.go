@@ -92,8 +92,8 @@ func (rs *Restorer) PointShown(ctx context.Context, t cellops.Target) (cellops.P
 // withStates corrects the steps' origins by what only the cell's states show.
 func (rs *Restorer) withStates(ctx context.Context, cell string, steps cellops.Steps, q cellops.Question) (cellops.Steps, error) {
 	steps, err := rs.withLongTails(ctx, cell, steps, q)
-	if err != nil {
-		return nil, err
+	if err != nil || q.Unopened {
+		return steps, err
 	}
 	return rs.withoutIdleWrites(ctx, cell, steps, q)
 }

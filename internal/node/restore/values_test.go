@@ -64,6 +64,19 @@ func TestARestoreCostsNoLaterWriteForAWriteThatChangedNoValue(t *testing.T) {
 	})
 }
 
+func TestARollbacksCountComparesNoValues(t *testing.T) {
+	InWorld(t, indexer(), func(t *testing.T, w *World) {
+		play(w, []episode{{name: "a", during: touching}})
+		for unopened, want := range map[bool]cellops.Verdict{false: cellops.Untouched, true: cellops.Take} {
+			q := OfReleaseTwo
+			q.Unopened = unopened
+			if got := Must(w.Restorer.FindCell(t.Context(), "a", q)).Verdict; got != want {
+				t.Errorf("unopened %t: got %v, want %v", unopened, got, want)
+			}
+		}
+	})
+}
+
 func TestDATA3ATimerThatRunsBesideAnIdleWriteIsNoChange(t *testing.T) {
 	episodes := []episode{{name: "a", before: asking("/timer/touches")}}
 	InWorld(t, indexer(), func(t *testing.T, w *World) {

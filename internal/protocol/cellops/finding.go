@@ -30,6 +30,8 @@ type Question struct {
 	IncludeDeleted bool `json:"includeDeleted,omitempty"`
 	// IncludeUnknown also undoes a Withdrawn migration whose commit does not say what it did.
 	IncludeUnknown bool `json:"includeUnknown,omitempty"`
+	// Unopened goes by what commits say of themselves, and compares no values. That may count a cell too many, so it is never for a restore.
+	Unopened bool `json:"unopened,omitempty"`
 }
 
 // Start returns a point that is no later than any step which bears on the question.

@@ -28,6 +28,8 @@ type RestoreRequest struct {
 	Again bool `json:"again,omitempty"`
 	// Resume is the ID of an earlier restore of the same writes. The cells that such restores have taken are then left as they are.
 	Resume int `json:"resume,omitempty"`
+	// Unopened is as in cellops.Question. Only the leader sets it, for a rollback's count.
+	Unopened bool `json:"-"`
 }
 
 // sameCells reports whether two requests are limited to the same cells.

@@ -194,6 +194,7 @@ func (all Restores) Question(f Fleet, q RestoreRequest) cellops.Question {
 	question := cellops.Question{
 		Point: q.Scope.Point, Through: q.Scope.Through, Until: q.Scope.Until,
 		Undo: q.Undo, IncludeMigrated: q.IncludeMigrated, IncludeDeleted: q.IncludeDeleted, IncludeUnknown: q.IncludeUnknown,
+		Unopened: q.Unopened,
 	}
 	question.EarlierMigrations, question.Repairs = f.EarlierMigrations(q.Scope)
 	question.Withdrawn = f.WithdrawnMigrations(q.Scope)

@@ -3,6 +3,7 @@ package owner
 import (
 	"context"
 	"errors"
+	"fmt"
 	"slices"
 	"strings"
 	"time"
@@ -79,8 +80,21 @@ func (i *inspector) inspectDue() {
 	}
 }
 
-// inspectAfresh returns h's findings, each with its flaws as they are now.
+// inspectAfresh returns h's findings, each with its flaws as they are now. It reads all of h's packs, since a repair's merge passes over any flaw.
 func (i *inspector) inspectAfresh(ctx context.Context, h *holding) ([]finding, error) {
+	known := i.damage.of(h)
+	for _, p := range h.lease().Value.Packs {
+		if p.IsGap() || slices.ContainsFunc(known, func(f finding) bool { return f.Pack.Pack == p }) {
+			continue
+		}
+		found, err := i.scan(ctx, p)
+		if err != nil {
+			return nil, err
+		}
+		if found.index || len(found.within(h.span)) > 0 {
+			_ = i.damage.ofPack(ctx, p, sparse.Span{}, fmt.Errorf("%w: it is missing or corrupt", record.ErrDamaged)) // The findings show the outcome.
+		}
+	}
 	for _, f := range i.damage.of(h) {
 		f.flaws = nil
 		if err := i.inspect(ctx, f); err != nil {

@@ -118,9 +118,7 @@ func (r *repairer) assessWreck(h *holding, found []finding, wreck pack.Wreck, a 
 	slices.Sort(names)
 	for _, name := range names {
 		whole, all := pack.Pieces(salvaged, name), pack.Pieces(wreck.Layers, name)
-		if len(whole) > 0 {
-			a.left[name] = r.imageOf(whole)
-		}
+		r.leave(a, name, all, whole)
 		if len(whole) < len(all) || all[len(all)-1].Exists() {
 			a.list(name)
 		}
@@ -146,8 +144,9 @@ func (r *repairer) assessLoaded(h *holding, found []finding, wreck pack.Wreck, a
 	for _, name := range slices.Sorted(maps.Keys(h.cells)) {
 		switch c := h.cells[name]; {
 		case harmed[name]:
-			if whole := wreck.LastWhole(name); len(whole) > 0 {
-				a.left[name] = r.imageOf(whole)
+			r.leave(a, name, pack.Pieces(wreck.Layers, name), wreck.LastWhole(name))
+			if image := h.image(r.life, c); !exists(image) {
+				a.left[name] = image
 			}
 			a.list(name)
 		case a.loss.Whole:
@@ -159,6 +158,22 @@ func (r *repairer) assessLoaded(h *holding, found []finding, wreck pack.Wreck, a
 		case pasts[name]:
 			a.loss.Pasts = append(a.loss.Pasts, name)
 		}
+	}
+}
+
+// leave notes what is left of a cell. That is never a state from before a deletion that is known of, even if what the deletion left is lost.
+func (r *repairer) leave(a *assessment, name string, all, whole []pack.Piece) {
+	for _, p := range slices.Backward(all) {
+		if len(whole) > 0 && p.Pack == whole[len(whole)-1].Pack {
+			break
+		}
+		if !p.Exists() {
+			whole = []pack.Piece{p}
+			break
+		}
+	}
+	if len(whole) > 0 {
+		a.left[name] = r.imageOf(whole)
 	}
 }
 

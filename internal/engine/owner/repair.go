@@ -3,10 +3,10 @@ package owner
 import (
 	"context"
 	"fmt"
-	"maps"
 	"slices"
 
 	"sluice.dev/sluice/internal/base/record"
+	"sluice.dev/sluice/internal/base/sparse"
 	"sluice.dev/sluice/internal/engine"
 	"sluice.dev/sluice/internal/engine/pack"
 	"sluice.dev/sluice/internal/protocol/damage"
@@ -61,7 +61,11 @@ func (e *Engine) BeginRepair(ctx context.Context, of keyspace.Range, objects []s
 		if err != nil {
 			return nil, err
 		}
-		maps.Copy(a.left, merged.left)
+		for name, image := range merged.left {
+			if exists(a.left[name]) || !exists(image) {
+				a.left[name] = image
+			}
+		}
 	}
 	return &repair{r, h, a}, nil
 }
@@ -112,6 +116,13 @@ func (r *repairer) salvage(ctx context.Context, h *holding, a assessment) error 
 
 func (r *repairer) replacePacks(ctx context.Context, h *holding, a assessment) error {
 	job := &compaction{ctx: ctx, after: a.of, layers: a.salvaged, repairs: true}
+	gap := damage.Pack{Pack: lease.GapAfter(a.of, r.Calendar.Now()), Met: r.Calendar.Now().UTC()}
+	for _, f := range r.damage.of(h) {
+		if f.Met.Before(gap.Met) { // It is no news to a rollout.
+			gap.Met = f.Met
+		}
+	}
+	gap.Cause = checkSize(gap.Pack).Error()
 	current, err := a.of, r.compactor.save(h, job)
 	if err == nil {
 		next := current.Value
@@ -120,7 +131,7 @@ func (r *repairer) replacePacks(ctx context.Context, h *holding, a assessment) e
 			next.Packs = append(next.Packs, l.Pack)
 		}
 		// Safeguard: a salvaged range that stays closed.
-		next.Packs = append(next.Packs, lease.GapAfter(current, r.Calendar.Now()))
+		next.Packs = append(next.Packs, gap.Pack)
 		if a.loss.AllHistory {
 			lost := next.History.Newest.Max(r.stamp(r.number.get()))
 			next.History = lease.History{Begun: true, Lost: lost, Newest: lost}
@@ -136,6 +147,7 @@ func (r *repairer) replacePacks(ctx context.Context, h *holding, a assessment) e
 	h.record = current
 	h.salvaged.Store(true)
 	h.mu.Unlock()
+	r.damage.add(gap, sparse.Span{}) // This node never reads it, and the repair may get no further.
 	r.compactor.sweeper.schedule(h.sweepable())
 	return r.books.loadIndexes(h, current.Value.Packs, nil)
 }

@@ -323,3 +323,43 @@ func TestALogThatIsGivenUpCostsOnlyWhatItsHoleHad(t *testing.T) {
 		})
 	}
 }
+
+func TestARepairListsDamageThatNobodyHasMet(t *testing.T) {
+	withWreckage(t, func(t *testing.T, w *wreckage) {
+		w.add("b", "overwritten")
+		unmet := w.pack()
+		w.add("b", "=anew")
+		w.add("a", "needed")
+		met := w.pack()
+		w.corrupt(unmet.Key(), "overwritten")
+		w.corrupt(met.Key(), "needed")
+		w.move()
+		w.want("a:damaged")
+		if loss := w.repair("a"); !slices.Equal(loss.Pasts, []string{"b"}) || len(loss.Objects) != 2 {
+			t.Errorf("the loss is %+v", loss)
+		}
+		w.want("b:anew")
+	})
+}
+
+func TestARepairThatWasInterruptedShowsAndEndsOnTheSameNode(t *testing.T) {
+	withWreckage(t, func(t *testing.T, w *wreckage) {
+		w.add("a", "kept")
+		w.pack()
+		w.add("a", " lost")
+		w.lose(w.pack().Key())
+		w.move()
+		w.want("a:damaged")
+		met := reported(w.Engine).DamageMet
+		time.Sleep(time.Minute)
+		w.begin("a")
+		for range 2 {
+			if s := reported(w.Engine); s.Damage == "" || !s.DamageMet.Equal(met) || len(w.Damaged()) != 1 {
+				t.Errorf("the node reports %q of %v, and the damaged ranges are %v", s.Damage, s.DamageMet, w.Damaged())
+			}
+			time.Sleep(time.Minute)
+		}
+		w.repair("a")
+		w.want("a:kept")
+	})
+}

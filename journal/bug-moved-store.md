@@ -98,5 +98,8 @@ It still refuses if more than that one swap may have happened: there are two suc
 
 **Cost.** An import that 0.2.0 had called off for a move, in the instant in which its upload ended, takes effect after all if that node was killed before its lease next changed.
 
+A second reader (a model) looked in the source of 0.2.0 for any other refused write that could appear, and found none. A checkpoint packs only what the log has saved. A fenced node's swap could still have landed, so it was in doubt.
+If an import was called off and its cell then written, the tail has the pack's commit number, so the pack is passed over. If another node wrote it, the range is refused.
+
 **Tests.** `TestALeaseFromJustBeforeTheLastPackLosesNothingThoughItsNodeRecordedNoRevisions` takes the place of the test that asked for the refusal, and asks for the write. `TestALeaseFromJustBeforeTheLastPackIsDamageIfALaterHolderHasWritten` keeps the refusal.
 On real processes of 0.2.0, the tester's kill in a large import now opens with all 745 writes, and with the imported cell.

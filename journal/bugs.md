@@ -99,6 +99,8 @@ and [the journal's index](README.md) has the design decisions.
 - [A restore that found nothing printed the fleet's ID as its own](bug-idle-restore-prints-fleets-id.md)
 - [A damaged cell moved with no trial of its migration, and the status forgets damage (DATA40)](bug-damaged-cell-moves-untried.md)
 - [A damaged cell that was deleted or replaced went on holding deploys](bug-mended-cell-holds-deploys.md)
+- [An interrupted repair left its range closed, and said that all was well](bug-interrupted-repair-hides-its-range.md)
+- [A repair undid a purge or a deletion, and gave up more than it listed](bug-repair-undoes-a-purge.md)
 - [A large file that came during a handoff moved untried](bug-large-import-moves-untried.md)
 - [A rollback that keeps its nodes leaves a cell suspended (DATA41)](bug-renumbered-node-keeps-suspension.md)
 - [A change of settings inherited `--urgent` and `--accept`](bug-setting-inherits-haste.md)

@@ -81,13 +81,28 @@ A dead relay's lane with a garbled slot is deleted once no node's record names i
 
 **A wrong guess.** We took a missing pack whose cells had all been replaced for damage to the past alone. It is not: the next holder cannot read the index, and so cannot serve the range. It counts against health, and is cheapest to repair before the range moves.
 
+## Naming the letters
+
+A lost state cannot say what it had sent and had, but the other cell of each pair can. After a repair, every cell is asked which letters it has delivered to the repaired cells, or had from them. Then each repaired cell is asked which of those it knows.
+It is read last, so a letter on its way raises no alarm and mail need not be held. An app without `OnMail` has no cell read.
+
+| option | why not |
+| --- | --- |
+| List them before `--yes` | Each state that is left, and each backup's, would have to be opened without being written. |
+| Save the list | It names cells, and a purge would have to find it. |
+| **Compare the cells as they are** | Chosen. It keeps nothing, so it is also a command, `fleet letters`, for an interrupted repair and for the damaged cell that a restore lists as `unknown`. |
+
+The price is that it cannot tell why a cell has forgotten a letter. One from before a deletion or an earlier restore is listed too.
+
 ## What was planned and not done
 
 **Refusing `cell delete` and `cell import --replace` on a damaged cell.** The manual of 0.5.0 tells operators to use them, and they now give nothing up: the old packs stay until they are put back, are repaired or have expired. So they still work.
 The checks in `Content.doubt` stay too. They also guard a file that SQLite cannot open, which is no damage of the store, and which no record lists.
 
-**Settling mail by reading the other cells.** A repaired cell is treated as by `backup restore --replace`: letters that still wait in their senders arrive, and those that only the lost state had are not named.
-Only a read of every cell would find their senders, and the rounds that put letters back need a restore's plan and holds. That is what is left of K1.10.
+**Delivering lost letters again.** A repair [names them](#naming-the-letters), and delivers only those that still wait in their senders. To put the others back in order, no letter may reach the cell between its overwriting and the settling,
+and that takes a restore's saved plan and holds, across a change of leader. That is what is left of K1.10.
+
+**Putting a pack back from a warm copy.** Only the holder's own disk is used. A warm copy helps if a node on its host takes the range.
 
 **A damaged log under an app of 0.5.0** (SERVE70) cannot be given up, since fencers are the app's own nodes, and the deploy of a newer one waits for the lost ranges. The leader would have to build packs itself.
 
@@ -99,6 +114,9 @@ Only a read of every cell would find their senders, and the rounds that put lett
 which is in the lost bytes, so whatever Sluice does it does in both. To deliver repeats the letter in the first run, and to drop it loses it in the second.
 Sluice delivers. Every letter that was sent while the cell was damaged is of the second kind, while the first takes a window of milliseconds. And the first arrival's effect on the cell went with its state.
 
+A second reader (a model) checked this against the plan, which was to list such a letter and drop it. It tried telling the two runs apart by the sender's count of attempts, but an attempt without an answer is in both.
+A repaired cell has its own record again, so it takes the letter only if its state lacks it. That is once, and is what a restore does. Dropping would break "mail stays in its sender until the recipient has saved it" for every letter that waits.
+
 **A garbled slot** may have a purged cell's bytes, and the only copy of acknowledged writes. To delete it breaks one promise, and to pass it breaks another. So purges wait until an operator chooses.
 
 ## Cost
@@ -107,4 +125,7 @@ Until it is put back or repaired, a range cannot merge. Its history does not exp
 
 ## Tests
 
-`damage_test.go`, `putback_test.go` and `repair_test.go` in `engine/owner`, `node/repair`, `TestOnlyDamageThatIsFirstMetInARolloutHoldsIt`, and on real processes `test/faults/repair_test.go`.
+`damage_test.go`, `putback_test.go` and `repair_test.go` in `engine/owner`, `node/repair`, `TestOnlyDamageThatIsFirstMetInARolloutHoldsIt`, and on real processes `repair_test.go` and `midrepair_test.go` in `test/faults`.
+
+A tester found that [an interrupted repair hid its range](bug-interrupted-repair-hides-its-range.md), and that [a repair undid a purge](bug-repair-undoes-a-purge.md).
+A preview with a damaged log told its clients that its lease could not be trusted, as no lease of a lost preview is. The gateway now names the log first.

@@ -48,6 +48,8 @@ type Backup struct {
 	Migrations migration.Ledger `json:"migrations,omitempty"`
 	Cells      int              `json:"cells"`
 	Bytes      int64            `json:"bytes"`
+	// Since is Began by the cluster's clock, which also stamps commits and purges. It is zero if an earlier version of Sluice made the backup.
+	Since time.Time `json:"since,omitzero"`
 	// Unread has the cells that could not be read, with the cause.
 	Unread map[string]string `json:"unread,omitempty"`
 	// UnreadRanges has those of which not even the cells' names could be read, with the cause.
@@ -62,6 +64,14 @@ type Backup struct {
 	FixedTimes bool `json:"fixedTimes,omitempty"`
 	// Indexes has ranges that, with UnreadRanges, cover every cell once.
 	Indexes map[keyspace.Range]cellops.Sum `json:"indexes,omitempty"`
+}
+
+// AsOf returns a time before which the backup has every write, to compare with the times of commits.
+func (b Backup) AsOf() time.Time {
+	if b.Since.IsZero() {
+		return b.Began
+	}
+	return b.Since
 }
 
 // ID names the backup within its archive.

@@ -15,6 +15,7 @@ import (
 	"strings"
 	"sync"
 	"testing"
+	"time"
 
 	"sluice.dev/sluice/internal/controller/admin"
 	"sluice.dev/sluice/internal/controller/sweep"
@@ -150,6 +151,19 @@ func wantRestored(t *testing.T, a Archive, id string, want map[string][]byte) {
 		if !maps.EqualFunc(into.cells, want, bytes.Equal) {
 			t.Errorf("a fleet of depth %d got %d cells, and not the %d that were saved", depth, len(into.cells), len(want))
 		}
+	}
+}
+
+func TestABackupIsAsOfTheClustersTime(t *testing.T) {
+	a, layout := Archive{Folder(t.TempDir())}, layoutAt(2)
+	layout.At = time.Now().Add(-time.Hour)
+	testkit.Must(a.Create(t.Context(), "notes", layout, newFleet(2, 1), unseen))
+	b := testkit.Must(a.Open(t.Context(), ""))
+	if !b.AsOf().Equal(layout.At) {
+		t.Errorf("it is as of %v, and the cluster's time was %v", b.AsOf(), layout.At)
+	}
+	if b.Since = (time.Time{}); !b.AsOf().Equal(b.Began) {
+		t.Errorf("one of an earlier version is as of %v", b.AsOf())
 	}
 }
 

@@ -87,7 +87,7 @@ func (a Archive) Create(ctx context.Context, name string, layout admin.Layout, f
 	}
 	c := &creator{Archive: a, fleet: f, last: last, progress: progress}
 	c.Backup = Backup{
-		Format: format, Fleet: name, FleetID: layout.ID, Began: time.Now().Truncate(time.Millisecond),
+		Format: format, Fleet: name, FleetID: layout.ID, Began: time.Now().Truncate(time.Millisecond), Since: layout.At,
 		Unread: map[string]string{}, Indexes: map[keyspace.Range]cellops.Sum{}, FixedTimes: layout.FixedTimes,
 	}
 	if !c.Began.After(last.Began) { // Whatever the clocks say, it is the newest.

@@ -35,6 +35,7 @@ func fleetCommand(g *globals) *cobra.Command {
 		fleetImportCommand(g),
 		fleetMigrateCommand(g),
 		fleetRepairCommand(g),
+		fleetLettersCommand(g),
 		fleetRestoreCommand(g),
 		fleetRestoresCommand(g),
 		w.addFlags(o.addID(remove), allGone),

@@ -15,8 +15,10 @@ import (
 	"sluice.dev/sluice/internal/base/clock"
 	"sluice.dev/sluice/internal/controller/admin"
 	"sluice.dev/sluice/internal/controller/lostlogs"
+	"sluice.dev/sluice/internal/controller/restore"
 	"sluice.dev/sluice/internal/protocol/cellops"
 	"sluice.dev/sluice/internal/protocol/damage"
+	"sluice.dev/sluice/internal/protocol/letters"
 )
 
 // recoveryPatience is how long a repair waits for the ranges of a log that it has given up.
@@ -30,6 +32,8 @@ type repaired struct {
 	Backup  string         `json:"backup,omitempty"`
 	Logs    []lostlogs.Log `json:"logs,omitempty"`
 	Ranges  []damage.Loss  `json:"ranges,omitempty"`
+	// Letters has those that the repair has left missing or extra.
+	Letters []restore.Letters `json:"letters,omitempty"`
 	// Beyond has the ranges that no repair can open.
 	Beyond cellops.Damaged `json:"beyond,omitempty"`
 }
@@ -44,6 +48,8 @@ type fleetRepair struct {
 	archive backup.Archive
 	backup  backup.Backup
 	result  repaired
+	// listed has what was to be given up. An attempt whose answer was lost may have done that, and the result then lacks it.
+	listed []damage.Loss
 }
 
 func fleetRepairCommand(g *globals) *cobra.Command {
@@ -53,10 +59,11 @@ func fleetRepairCommand(g *globals) *cobra.Command {
 		if err := r.run(ctx); err != nil {
 			return failWith(s, r.result, err)
 		}
+		unlisted := r.listLetters(ctx)
 		if err := show(s, r.result, r.print); err != nil || len(r.result.Beyond) == 0 {
-			return err
+			return errors.Join(err, unlisted)
 		}
-		return fmt.Errorf("no repair can open %w; put that back, or restore a backup into a new fleet", r.result.Beyond)
+		return errors.Join(fmt.Errorf("no repair can open %w; put that back, or restore a backup into a new fleet", r.result.Beyond), unlisted)
 	})
 	cmd.Flags().BoolVarP(&r.yes, "yes", "y", false, "give up what is listed, for good")
 	cmd.Flags().StringVar(&r.from, "from", "", "take cells from the backup in this `SOURCE`, where that is newer than what is left of them")
@@ -94,13 +101,14 @@ func (r *fleetRepair) run(ctx context.Context) error {
 		if err != nil {
 			return err
 		}
-		losses, parts = append(losses, withBackup(loss, part.Cells(), r.backup.Began)), append(parts, part)
+		losses, parts = append(losses, withBackup(loss, part.Cells(), r.backup.AsOf())), append(parts, part)
 	}
 	if !r.yes {
 		r.result.Ranges = losses
 		return nil
 	}
-	transfer := r.Transfer(r.result.Fleet, survey.ID).AsOf(r.backup.Began)
+	r.listed = losses
+	transfer := r.Transfer(r.result.Fleet, survey.ID).AsOf(r.backup.AsOf())
 	for i, loss := range losses {
 		r.note("Giving up %s, of range %s.", strings.Join(loss.Objects, " and "), loss.Range)
 		done, err := transfer.Repair(ctx, loss.Range, loss.Objects, func(w io.Writer) error { return parts[i].Stream(ctx, w) })
@@ -110,6 +118,28 @@ func (r *fleetRepair) run(ctx context.Context) error {
 		if len(done.Objects) > 0 {
 			r.result.Ranges = append(r.result.Ranges, done)
 		}
+	}
+	return nil
+}
+
+// listLetters names the mail that only the states which were given up had sent or had.
+func (r *fleetRepair) listLetters(ctx context.Context) (err error) {
+	var of letters.Subjects
+	for _, loss := range slices.Concat(r.listed, r.result.Ranges) {
+		if loss.Whole {
+			of.Ranges = append(of.Ranges, loss.Range)
+			continue
+		}
+		for _, c := range loss.Cells {
+			of.Cells = append(of.Cells, cellops.IDOf(c.Name))
+		}
+	}
+	if !r.yes || len(of.Ranges)+len(of.Cells) == 0 {
+		return nil
+	}
+	r.note("Reading the cells' records of their mail. If this is interrupted, run `sluice fleet letters %s`.", r.result.Fleet)
+	if r.result.Letters, err = compareLetters(ctx, r.session, r.result.Fleet, of); err != nil {
+		return fmt.Errorf("the letters that the repair has cost are not listed, so run `sluice fleet letters %s`: %w", r.result.Fleet, err)
 	}
 	return nil
 }
@@ -184,10 +214,10 @@ func (r *fleetRepair) partFor(ctx context.Context, loss damage.Loss) (backup.Par
 // withBackup foretells which cells a backup will replace. The node also leaves out those that have been deleted or purged since.
 func withBackup(loss damage.Loss, cells []string, began time.Time) damage.Loss {
 	for _, name := range cells {
-		at, listed := slices.BinarySearchFunc(loss.Cells, name, func(c damage.Cell, name string) int { return strings.Compare(c.Name, name) })
+		at, listed := loss.Find(name)
 		if !listed {
 			loss.Cells = slices.Insert(loss.Cells, at, damage.Cell{Name: name, FromBackup: true})
-		} else if loss.Cells[at].Left.Unix() < began.Unix() {
+		} else if c := loss.Cells[at]; !c.Purged && c.Left.Unix() < began.Unix() {
 			loss.Cells[at] = damage.Cell{Name: name, FromBackup: true}
 		}
 	}
@@ -207,6 +237,7 @@ func (r *fleetRepair) print(w io.Writer) {
 	for _, loss := range result.Ranges {
 		printLoss(w, loss)
 	}
+	printLetters(w, result.Letters)
 	switch {
 	case len(result.Logs)+len(result.Ranges)+len(result.Beyond) == 0:
 		fmt.Fprintf(w, "%s: no damage is known\n", result.Fleet)
@@ -231,7 +262,9 @@ func printLoss(w io.Writer, loss damage.Loss) {
 		if c.FromBackup {
 			fate = "the backup's state"
 		} else if !c.Left.IsZero() {
-			fate = "its state of " + localTime(c.Left)
+			fate = "its state of " + localTime(c.Left) + textIf(c.Purged, ", unless its purge is to erase that")
+		} else if c.Purged {
+			fate = "it is being purged"
 		}
 		fmt.Fprintf(w, "  %s: %s\n", printable(c.Name), fate)
 	}

@@ -43,6 +43,8 @@ type Layout struct {
 	Damaged cellops.Damaged             `json:"damaged,omitempty"`
 	// Loading is the ID of the backup whose restore has begun and not ended, if there is one.
 	Loading string `json:"loading,omitempty"`
+	// At is the time by the cluster's clock.
+	At time.Time `json:"at,omitzero"`
 	// FixedTimes says that new cells store times in the fixed form.
 	FixedTimes bool `json:"fixedTimes,omitempty"`
 }
@@ -271,7 +273,7 @@ func (s *server) layout(ctx context.Context, r Ref) (Layout, error) {
 		return Layout{}, tryAgain("some cells have no node")
 	}
 	f, err := s.Controller.Fleet(r.Fleet)
-	layout := Layout{ID: f.ID, Created: f.Created, Migrations: f.Progress.Migrations, Holders: byNode, Damaged: damaged, FixedTimes: f.HasFixedTimes()}
+	layout := Layout{ID: f.ID, Created: f.Created, Migrations: f.Progress.Migrations, Holders: byNode, Damaged: damaged, At: s.now(), FixedTimes: f.HasFixedTimes()}
 	if f.Loading != nil {
 		layout.Loading = f.Loading.Backup
 	}

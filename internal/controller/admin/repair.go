@@ -92,6 +92,7 @@ func (s *server) mountRepair() {
 		})
 		return loss, err
 	})
+	serveStream(s, compareLettersPath, touches(Admin, "fleet letters"), s.compareLetters)
 	serve(s, GiveUpLog, acts(Admin, "fleet repair"), s.giveUpLog)
 	parse := func(r *http.Request) rangeRepair {
 		span, terms := damage.ParseTerms(r.URL.Query())

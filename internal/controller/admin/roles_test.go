@@ -39,7 +39,7 @@ var leastRole = map[string]Role{
 	string(PurgeCell): Admin, string(purgeProgress): Viewer,
 	string(PlanRestore): Admin, string(WatchRestore): Admin, string(Restores): Admin, listPlanPath: Admin, listOutcomePath: Admin, string(PlanUndo): Deployer,
 	string(GetLayout): Admin, string(restoreMark): Admin, readRangePath: Admin, writeRangePath: Admin,
-	string(SurveyDamage): Admin, string(GetLoss): Admin, string(GiveUpLog): Admin, repairRangePath: Admin,
+	string(SurveyDamage): Admin, string(GetLoss): Admin, string(GiveUpLog): Admin, repairRangePath: Admin, compareLettersPath: Admin,
 	weighPath: Admin, queryRangePath: Admin, mailRangePath: Admin, offerFilesPath: Admin, importFilesPath: Admin,
 	string(surveyMail): Admin, string(pauseMail): Admin, string(beginLoad): Admin, string(endLoad): Admin, string(CancelLoad): Admin,
 }

@@ -97,6 +97,8 @@ type Content struct {
 	Waiting []feed.Entry
 	// Repairs says that the cell may have lost writes, and with them some of its records.
 	Repairs bool
+	// Purges has the marks that the cell is to have, even if damage hides them.
+	Purges []string
 	// Purge, unless empty, is that of a deletion. answer, if set, is that of the request which deletes its own cell.
 	Purge  purge.ID
 	answer *answerdb.Answer
@@ -183,7 +185,7 @@ func (w *Writer) Apply(c *kernel.Call, o Content, present io.ReaderAt) (err erro
 	if o.answer != nil {
 		b.Answers = append(b.Answers, *o.answer)
 	}
-	if o.Purge != "" {
+	if b.Purges = append(b.Purges, o.Purges...); o.Purge != "" {
 		b.Purges = append(b.Purges, string(o.Purge))
 	}
 	if !deletes || !b.IsEmpty() {

@@ -151,6 +151,9 @@ func (p *Purger) fileSoon(cell string) {
 // filePurges stores an intent for each of a cell's marks, once those are saved.
 func (p *Purger) filePurges(ctx context.Context, cell string) error {
 	ids, err := kernel.Transact(ctx, p.kernel, sched.Due, cell, kernel.Job[[]string]{Run: func(c *kernel.Call) ([]string, error) { return purgedb.Of(c.DB).IDs() }})
+	if err == nil && len(ids) > 0 {
+		err = p.outdateLastPurge(ctx, cell)
+	}
 	for i := 0; i < len(ids) && err == nil; i++ {
 		err = purge.File(ctx, p.Store, purge.Intent{ID: purge.ID(ids[i]), Cell: cell})
 	}
@@ -166,6 +169,22 @@ func (p *Purger) filePurges(ctx context.Context, cell string) error {
 			}
 		}
 		return struct{}{}, err
+	}})
+	return err
+}
+
+// outdateLastPurge keeps the time of an earlier purge from passing for that of one which is about to be filed, should the mark be lost.
+// It writes in the turn of a cell that is marked, so the purge's own time comes later.
+func (p *Purger) outdateLastPurge(ctx context.Context, cell string) error {
+	last, err := purge.Last(ctx, p.Store, cellops.IDOf(cell).Check)
+	if err != nil || !purge.IsErased(last) {
+		return err
+	}
+	_, err = kernel.Transact(ctx, p.kernel, sched.Due, cell, kernel.Job[struct{}]{Run: func(c *kernel.Call) (none struct{}, _ error) {
+		if len(overwrite.PurgesOf(c)) == 0 {
+			return none, nil
+		}
+		return none, c.View.AwaitStore(func(ctx context.Context) error { return p.noteLastPurge(ctx, cell, purge.UnderWay) })
 	}})
 	return err
 }

@@ -57,8 +57,7 @@ func NewServer(k *kernel.Live, copier *snapshot.Copier, overwriter *overwrite.Wr
 func (s *Server) Mount(mux *http.ServeMux) {
 	rpc.Handle(mux, damage.RangesPath, func(context.Context, struct{}) ([]keyspace.Range, error) { return s.kernel.Engine.Damaged(), nil })
 	rpc.Handle(mux, damage.LossPath, func(ctx context.Context, span keyspace.Range) (damage.Loss, error) {
-		s.kernel.Stats.Visit()
-		loss, err := s.kernel.Engine.Loss(ctx, span)
+		loss, err := s.Loss(ctx, span)
 		return loss, forOperator(err)
 	})
 	command.MountStream(mux, damage.RepairPath, func(w http.ResponseWriter, r *http.Request) error {
@@ -84,6 +83,16 @@ func forOperator(err error) error {
 	return command.ForOperator(nil, err, false)
 }
 
+// Loss says what a repair of a range would give up.
+func (s *Server) Loss(ctx context.Context, span keyspace.Range) (damage.Loss, error) {
+	s.kernel.Stats.Visit()
+	loss, err := s.kernel.Engine.Loss(ctx, span)
+	if err == nil {
+		loss, _, err = s.withPurges(ctx, loss)
+	}
+	return loss, err
+}
+
 // job is the repair of one range.
 type job struct {
 	*Server
@@ -91,6 +100,8 @@ type job struct {
 	loss damage.Loss
 	// fromBackup has the cells that have got a backup's state.
 	fromBackup map[string]bool
+	// purges has the IDs of those that have yet to erase their cells.
+	purges map[string][]string
 }
 
 // Repair gives up what a range has lost, and returns that. Parcels has a backup's cells, or none.
@@ -106,7 +117,10 @@ func (s *Server) Repair(ctx context.Context, span keyspace.Range, terms damage.T
 	if err != nil {
 		return damage.Loss{}, err
 	}
-	j := &job{s, begun, begun.Loss(), map[string]bool{}}
+	j := &job{Server: s, Repair: begun, fromBackup: map[string]bool{}}
+	if j.loss, j.purges, err = s.withPurges(ctx, begun.Loss()); err != nil {
+		return damage.Loss{}, err
+	}
 	err = cellops.ReadParcels(parcels, func(p cellops.Parcel, next func() (cellops.Chunk, error)) error {
 		return j.offer(ctx, p, next, terms.AsOf)
 	})
@@ -115,8 +129,10 @@ func (s *Server) Repair(ctx context.Context, span keyspace.Range, terms damage.T
 	}
 	rest, resting := errgroup.WithContext(ctx)
 	rest.SetLimit(parallelCells)
-	for _, c := range j.loss.Cells {
-		if !j.fromBackup[c.Name] {
+	for i, c := range j.loss.Cells {
+		if c.Purged {
+			rest.Go(func() error { return j.keepPurging(resting, &j.loss.Cells[i]) })
+		} else if !j.fromBackup[c.Name] {
 			rest.Go(func() error { return j.keepWhatIsLeft(resting, c.Name) })
 		}
 	}
@@ -129,9 +145,9 @@ func (s *Server) Repair(ctx context.Context, span keyspace.Range, terms damage.T
 // wants reports whether a cell is better off with the state of a backup that began in some second.
 // One that has left no trace may have been in a lost pack. It does not come back if it has been purged since.
 func (j *job) wants(ctx context.Context, cell string, asOf int64) (bool, error) {
-	_, listed := slices.BinarySearchFunc(j.loss.Cells, cell, func(c damage.Cell, name string) int { return strings.Compare(c.Name, name) })
+	_, listed := j.loss.Find(cell)
 	left, isLeft := j.Left(cell)
-	if !j.loss.Range.Contains(keyspace.HashOf(cell)) || !listed && !j.loss.Whole || isLeft && left.Stamped >= asOf {
+	if !j.loss.Range.Contains(keyspace.HashOf(cell)) || !listed && !j.loss.Whole || isLeft && left.Stamped >= asOf || j.purges[cell] != nil {
 		return false, nil
 	}
 	purged, err := purge.Last(ctx, j.kernel.Engine.FleetStore(), cellops.IDOf(cell).Check)
@@ -187,7 +203,7 @@ func (j *job) putBack(ctx context.Context, p cellops.Parcel, file celldb.Spool, 
 }
 
 func (j *job) overwrite(ctx context.Context, cell string, content overwrite.Content) error {
-	content.Repairs = true
+	content.Repairs, content.Purges = true, j.purges[cell]
 	// It is called in the cell's turn, so a cell that has been mended and written meanwhile is left alone.
 	objection := func(bool) error {
 		if !j.Awaits(cell) {

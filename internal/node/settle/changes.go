@@ -43,6 +43,8 @@ type round struct {
 	// names has those of the range's cells that exist, remnants included, and held the ranges that the node had then.
 	names map[cellops.CellID]string
 	held  []keyspace.Range
+	// damaged has those of held whose cells are not known.
+	damaged cellops.Damaged
 }
 
 // Settler carries out a node's part in setting mail right after a restore.
@@ -65,6 +67,8 @@ func (st *Settler) Mount(mux *http.ServeMux) {
 	rpc.Handle(mux, letters.LocatePath, st.Locate)
 	rpc.Handle(mux, letters.HadPath, st.Had)
 	rpc.Handle(mux, letters.SettlePath, st.Settle)
+	rpc.Handle(mux, letters.ClaimsPath, st.Claims)
+	rpc.Handle(mux, letters.CheckPath, st.Check)
 }
 
 // Changes says how a restore changes what its cells have sent and had.
@@ -101,7 +105,7 @@ func inRound[T any](ctx context.Context, st *Settler, scope letters.Scope, work 
 	for span := range damaged {
 		held = append(held, span)
 	}
-	p := &round{settler: st, Scope: scope, names: map[cellops.CellID]string{}, held: held}
+	p := &round{settler: st, Scope: scope, names: map[cellops.CellID]string{}, held: held, damaged: damaged}
 	for _, cell := range cells {
 		if scope.Range.Contains(keyspace.HashOf(cell.Name)) {
 			p.names[cellops.IDOf(cell.Name)] = cell.Name

@@ -4,7 +4,9 @@ import (
 	"context"
 	"io"
 	"net/url"
+	"slices"
 	"strconv"
+	"strings"
 	"time"
 
 	"sluice.dev/sluice/internal/base/rpc"
@@ -33,6 +35,11 @@ type Loss struct {
 	Pasts []string `json:"pasts,omitempty"`
 }
 
+// Find returns the place of a cell in Cells, or where it belongs.
+func (l Loss) Find(cell string) (at int, listed bool) {
+	return slices.BinarySearchFunc(l.Cells, cell, func(c Cell, name string) int { return strings.Compare(c.Name, name) })
+}
+
 // Cell is one that a repair overwrites.
 type Cell struct {
 	Name string `json:"name"`
@@ -40,6 +47,8 @@ type Cell struct {
 	Left time.Time `json:"left,omitzero"`
 	// FromBackup says that it has got a backup's state instead.
 	FromBackup bool `json:"fromBackup,omitempty"`
+	// Purged says that a purge has yet to erase it. It then gets no backup's state, and keeps its last whole one only if that is from after the purge's deletion.
+	Purged bool `json:"purged,omitempty"`
 }
 
 // Terms says what a repair of a range may give up.

@@ -41,7 +41,7 @@ func Join(cells []Changes, toOneTime bool) (pairs []Pair, breaks []Break) {
 	restored := map[Check]End{}
 	for _, c := range cells {
 		if c.Hidden && !restored[c.Cell.Check].Restored {
-			breaks = append(breaks, Break{Kind: Unknown, From: c.Cell, To: c.Cell, Sender: c.Name, Recipient: c.Name})
+			breaks = append(breaks, Hidden(End{Cell: c.Cell, Name: c.Name}))
 		}
 		restored[c.Cell.Check] = End{Cell: c.Cell, Name: c.Name, Restored: true, Until: c.Until, Forks: c.Forks}
 	}

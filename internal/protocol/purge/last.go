@@ -20,6 +20,9 @@ const UnderWay int64 = math.MaxInt64
 // Digest is the beginning of the SHA-256 of a cell's name.
 type Digest = [12]byte
 
+// IsErased reports whether a result of Last says that a purge has erased the name, and that none has been filed since.
+func IsErased(last int64) bool { return last != 0 && last != UnderWay }
+
 func lastKey(name Digest) string { return fmt.Sprintf("%s%x", lastPrefix, name) }
 
 // NoteLast stores the Unix second in which a name was erased, or UnderWay. It must come before anything is erased.

@@ -1,0 +1,15 @@
+package restorer
+
+import (
+	"context"
+
+	"sluice.dev/sluice/internal/controller/restore/mail"
+	"sluice.dev/sluice/internal/protocol/letters"
+)
+
+// CompareLetters is mail.Compare over the fleet as the leader sees it.
+func (s *Restorer) CompareLetters(ctx context.Context, subjects letters.Subjects) ([]letters.Break, error) {
+	ctx, cancel := s.within(ctx)
+	defer cancel()
+	return mail.Compare(ctx, s.each(func(string) {}), subjects)
+}

@@ -203,10 +203,10 @@ func (c *Courier) Deliver(ctx context.Context, request *link.Request, p Patience
 		if d.awaitTurn(ctx, hint.Node.Name); ctx.Err() != nil || !d.holdOn(&so) {
 			if barred := c.view.Fleet().Barred; barred != "" {
 				so.reason = barred
-			} else if err := hint.Trouble(); err != nil {
-				so.reason = fmt.Sprintf("%s: %s", so.reason, explain(err))
 			} else if c.view.Damaged(hint.Node.Name) {
 				so.reason = "the cell's node is lost, and its log in the store is missing or damaged: see sluice status"
+			} else if err := hint.Trouble(); err != nil {
+				so.reason = fmt.Sprintf("%s: %s", so.reason, explain(err))
 			}
 			return so.verdict()
 		}

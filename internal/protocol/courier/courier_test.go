@@ -11,6 +11,7 @@ import (
 	"testing"
 	"time"
 
+	"sluice.dev/sluice/internal/base/bucket"
 	"sluice.dev/sluice/internal/base/clock"
 	"sluice.dev/sluice/internal/protocol/cluster"
 	"sluice.dev/sluice/internal/protocol/courier"
@@ -339,6 +340,18 @@ func TestARefusalSaysThatALostNodesLogIsDamaged(t *testing.T) {
 		if got.Outcome != link.Refused || !strings.Contains(got.Reason, want) {
 			t.Errorf("got %+v, want a refusal with %q", got, want)
 		}
+	}
+	// No lease of a preview is trusted once its node is lost. The log is the cause all the same.
+	testkit.Must(w.Store.Bucket.Put(t.Context(), cluster.DataPrefix("notes")+lease.Key(keyspace.Root), []byte("no lease"), bucket.Condition{}))
+	w.Publisher.SetDamaged("notes", lost.Name, true)
+	var got *link.Response
+	for known := false; !known; {
+		known = view.Damaged(lost.Name) && view.Find(0).Trouble() != nil
+		// The hold outlasts the wait for the leader's news, after which the lease is read.
+		got = notes.Deliver(t.Context(), &link.Request{Cell: "a"}, courier.Patience{Hold: time.Second, Total: courier.Forever, Losses: 1}, granted)
+	}
+	if !strings.Contains(got.Reason, "its log in the store") {
+		t.Errorf("without a lease to trust, got %+v", got)
 	}
 }
 

@@ -223,3 +223,15 @@ func TestAPackThatAPurgeHasDeletedIsNotPutBack(t *testing.T) {
 		}
 	})
 }
+
+func TestANodeThatHasLetADamagedRangeGoReportsNoDamage(t *testing.T) {
+	dir := t.TempDir()
+	withCorruptCell(t, false, func(t *testing.T, e *Engine, _ func()) {
+		wantDamage(t, succeed(e.Begin(t.Context(), "a")))
+		moveOn(t, e, "last", dir)
+		time.Sleep(lookEvery + time.Second)
+		if s := reported(e); s.Damage+s.DamagedPast != "" || len(e.damage.forgetUnnamed()) > 0 {
+			t.Errorf("it still reports %q and %q", s.Damage, s.DamagedPast)
+		}
+	})
+}

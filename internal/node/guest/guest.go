@@ -64,7 +64,8 @@ type guest struct {
 	used    time.Time
 	usedFor uint32
 
-	meter meter
+	meter   meter
+	loading starvation
 	// loadedBytes is the memory that the guest had once the app had loaded. grownBytes is what the guest has said it
 	// cannot free, beyond what it had then.
 	loadedBytes, grownBytes int64

@@ -62,3 +62,14 @@ func numberAt(fields [][]byte, i int) int64 {
 	number, _ := strconv.ParseInt(string(fields[i]), 10, 64) // The kernel writes only numbers there.
 	return number
 }
+
+// starvation adds up a thread's waits for a processor, from looks at it.
+type starvation struct{ starved, age, cpu time.Duration }
+
+// note takes in a look at a thread of some age. If it wants a processor, all that it has not had of one since the last look was a wait.
+func (s *starvation) note(age, cpu time.Duration, state string) {
+	if state == runnable {
+		s.starved = max(s.starved+(age-s.age)-(cpu-s.cpu), 0)
+	}
+	s.age, s.cpu = age, cpu
+}

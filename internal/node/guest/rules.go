@@ -20,8 +20,8 @@ const (
 	transactPatience = 500 * time.Millisecond
 	// interruptPatience is how much longer code may keep the thread, once its guest has been told to interrupt it.
 	interruptPatience = 10 * time.Second
-	// loadTime is how long the app may take to load.
-	loadTime = 20 * time.Second
+	// loadTime is how long the app may take to load. With its waits for a processor, that may be loadStretch times as long.
+	loadTime, loadStretch = 20 * time.Second, 10
 
 	// An event is no longer broken off for these causes once it has run again so often. So it ends, however often they come.
 	mostMoves, mostEjections = 3, 8
@@ -57,6 +57,8 @@ type sighting struct {
 	Fetching bool
 	// Unused is the time since the guest last had an event, or was started.
 	Unused time.Duration
+	// Starved is how long it has waited for a processor while it loaded.
+	Starved time.Duration
 }
 
 func (s sighting) isStalled() bool { return s.Held >= stalledAfter }
@@ -129,7 +131,7 @@ func judgeLane(l laneSighting) (verdicts []verdict, start bool) {
 	verdicts = make([]verdict, left)
 	for i := len(l.Guests) - 1; i >= 0; i-- {
 		switch g := l.Guests[i]; {
-		case !g.Ready && g.Unused >= loadTime:
+		case !g.Ready && max(g.Unused-g.Starved, g.Unused/loadStretch) >= loadTime:
 			verdicts[i] = killLoading
 		case g.Paused && (g.Held >= hoggedAfter && g.Events == 0 || g.Held >= hogTime+interruptPatience):
 			verdicts[i] = dismiss

@@ -107,3 +107,27 @@ func TestANodeWithABusyGuestOutlivesItsSupervisor(t *testing.T) {
 		t.Error("the node goes on without a guest")
 	}
 }
+
+func TestWaitsForAProcessorDoNotCountAgainstALoad(t *testing.T) {
+	for name, c := range map[string]struct {
+		state   string
+		percent time.Duration
+		want    time.Duration
+	}{
+		"it hangs":                {"S", 0, loadTime},
+		"it spins":                {runnable, 100, loadTime},
+		"it has a quarter core":   {runnable, 25, 4 * loadTime},
+		"it gets next to nothing": {runnable, 1, loadStretch * loadTime},
+	} {
+		var waits starvation
+		var age time.Duration
+		for verdicts := []verdict{keep}; verdicts[0] != killLoading; {
+			age += memoryTick
+			waits.note(age, age*c.percent/100, c.state)
+			verdicts, _ = judgeLane(laneSighting{Guests: []sighting{{Unused: age, Starved: waits.starved}}, Least: 1})
+		}
+		if age != c.want {
+			t.Errorf("%s, and is ended after %s", name, age)
+		}
+	}
+}

@@ -122,8 +122,13 @@ func (g *guest) sight() sighting {
 	if len(g.events) > 0 || g.usedFor != g.sent {
 		g.used, g.usedFor = time.Now(), g.sent
 	}
+	if !g.ready {
+		cpu, state := g.meter.thread()
+		g.loading.note(time.Since(g.used), cpu, state)
+	}
 	seen := sighting{
-		Ready: g.ready, Retired: g.retired, Paused: g.paused, Events: len(g.events), Held: g.held, Own: g.shares.of[holder], Awaited: g.events[holder] != nil, Unused: time.Since(g.used),
+		Starved: g.loading.starved,
+		Ready:   g.ready, Retired: g.retired, Paused: g.paused, Events: len(g.events), Held: g.held, Own: g.shares.of[holder], Awaited: g.events[holder] != nil, Unused: time.Since(g.used),
 		Fetching: g.threadCPU != 0 && fetching && !e.finished && e.Reruns < mostEjections,
 	}
 	if seen.isStalled() {

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"sluice.dev/sluice/internal/protocol/fleet"
+	"sluice.dev/sluice/internal/testkit"
 )
 
 // replaced returns whether each of some nodes has a successor that is ready, and every fleet is well again.
@@ -112,4 +113,22 @@ func TestASupervisorThatWaitsForACoreLosesNoStart(t *testing.T) {
 			t.Errorf("%d nodes were started", starts)
 		}
 	})
+}
+
+func TestSERVE80ManyFleetsWhoseRepairsSpinKeepAnotherRepairWaiting(t *testing.T) {
+	var took time.Duration
+	scenario(t, 1, func(b *testbed) {
+		b.serve(1, "")
+		lost := b.holders()[0]
+		b.await("deploys", time.Minute, b.deployAll(fleetNames(12), 1))
+		b.pace.work, b.pace.cores = time.Hour, 1
+		for _, n := range b.nodesWhere(func(n *node) bool { return n != lost }) {
+			n.exit(true)
+		}
+		b.Run(5 * time.Second)
+		b.pace.work = 0
+		lost.exit(true)
+		took = b.await("repair", 2*time.Minute, func() bool { return !slices.Contains(b.holders(), lost) })
+	})
+	testkit.KnownIssue(t, took > 5*time.Second, "the repair took %s", took)
 }

@@ -27,6 +27,16 @@ func TestNodesThatWarmUpDoNotGrowTheirFleet(t *testing.T) {
 	})
 }
 
+func TestALoadFromAFleetsFirstMomentGrowsItOnceItsNodeIsNoLongerYoung(t *testing.T) {
+	scenario(t, 3, func(b *testbed) {
+		b.apply("nodes: {min: 1, max: 8}")
+		b.deploy("good", fleet.Options{})
+		b.awaitDone("notes", 3*time.Second)
+		b.set(func() { b.cpu = 2.5 })
+		b.await("growth", 30*time.Second+15*time.Second, func() bool { return len(b.holders()) == 5 })
+	})
+}
+
 func init() {
 	for safeguard, m := range map[string]struct{ from, to, foundBy string }{
 		"no growth for warm-up":              {"|| !excess", "|| !excess || true", "TestYoungNodesGrowAFleetOnlyForTheirRequests"},

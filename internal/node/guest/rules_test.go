@@ -111,7 +111,7 @@ func TestANodeWithABusyGuestOutlivesItsSupervisor(t *testing.T) {
 func TestWaitsForAProcessorDoNotCountAgainstALoad(t *testing.T) {
 	for name, c := range map[string]struct {
 		state   string
-		percent time.Duration
+		percent int64
 		want    time.Duration
 	}{
 		"it hangs":                {"S", 0, loadTime},
@@ -123,7 +123,7 @@ func TestWaitsForAProcessorDoNotCountAgainstALoad(t *testing.T) {
 		var age time.Duration
 		for verdicts := []verdict{keep}; verdicts[0] != killLoading; {
 			age += memoryTick
-			waits.note(age, age*c.percent/100, c.state)
+			waits.note(age, time.Duration(int64(age)*c.percent/100), c.state)
 			verdicts, _ = judgeLane(laneSighting{Guests: []sighting{{Unused: age, Starved: waits.starved}}, Least: 1})
 		}
 		if age != c.want {

@@ -205,6 +205,7 @@ and [the journal's index](README.md) has the design decisions.
 - [SERVE4: One cell or range took all of a node's places](bug-one-cell-takes-every-place.md)
 - [SERVE5: Slow large uploads stopped a node's log](bug-uploads-stop-the-log.md)
 - [SERVE5: A hung disk stopped every request of its nodes](bug-hung-disk-stops-handlers.md)
+- [Starved TypeScript fleets stayed down, and what else was tried after the storms](bug-starved-guests-never-load.md)
 - [SERVE43: A small node takes more sockets than its memory holds](bug-sockets-outgrow-a-small-node.md)
 
 ## Requests and sockets

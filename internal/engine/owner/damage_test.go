@@ -190,9 +190,12 @@ func TestAHolderPutsAPackBackFromItsDisk(t *testing.T) {
 		wantDamage(t, succeed(e.Begin(ctx, "a")))
 		whole := bytes.Clone(succeed(e.Store.Get(ctx, p.Key())).Data)
 		whole[0]--
+		if time.Sleep(2 * time.Second); reported(e).Damage == "" { // By now it has found the block to be lost.
+			t.Fatal("the node reports no damage")
+		}
 		e.books.library.shelf.Drop(p)
 		e.books.library.shelf.Put(p, whole)
-		if time.Sleep(2 * time.Second); reported(e).Damage != "" || !bytes.Equal(succeed(e.Store.Get(ctx, p.Key())).Data, whole) {
+		if time.Sleep(lookEvery); reported(e).Damage != "" || !bytes.Equal(succeed(e.Store.Get(ctx, p.Key())).Data, whole) {
 			t.Errorf("the node reports %q", reported(e).Damage)
 		}
 	})

@@ -137,6 +137,11 @@ func (i *inspector) inspect(ctx context.Context, f finding) (err error) {
 }
 
 func (i *inspector) hasChanged(ctx context.Context, p lease.Pack, known *flaws) bool {
+	if at := slices.IndexFunc(known.blocks, func(b flawedBlock) bool { return b.lost }); at >= 0 {
+		if _, err := i.library.fetchCopied(p, known.blocks[at].Block); err == nil { // The disk has got it since.
+			return true
+		}
+	}
 	if known.index {
 		_, err := i.storedIndex(ctx, p)
 		return err == nil

@@ -225,7 +225,7 @@ func TestACellWithVeryManyKeysCanBeDeleted(t *testing.T) {
 			record := reply.Answer{Status: http.StatusOK, Body: make([]byte, 900), RequestID: "id", Digest: "digest"}.Encode()
 			for i := range uint64(each) {
 				n := 1000 + round*each + i
-				err = errors.Join(err, answerdb.Of(c.DB).Remember(fmt.Append(nil, reply.KeyPrefix, n), record, answerdb.Moment{Age: c.View.Age(), Commit: n}, reply.KeyLifetime+time.Second))
+				err = errors.Join(err, answerdb.Of(c.DB).Remember(fmt.Append(nil, reply.KeyPrefix, n), record, answerdb.Moment{Age: c.View.Age(), Commit: c.View.Info().Commit + 1}, reply.KeyLifetime+time.Duration(i+1)*time.Second))
 			}
 			return true, err
 		}}))

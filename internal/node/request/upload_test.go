@@ -3,6 +3,7 @@ package request_test
 import (
 	"net/http"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	. "sluice.dev/sluice/internal/node/nodetest"
@@ -68,6 +69,7 @@ func TestARepeatIsSavedOnceHoweverSlowItsUpload(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			InWorld(t, Counter(nil), func(t *testing.T, w *World) {
+				synctest.Wait() // The node's own work reads the kernel as it starts.
 				before(w)
 				w.Expect(upload(w, "/", "k"), "200 n=1.")
 				time.Sleep(10 * time.Minute)

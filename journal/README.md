@@ -281,6 +281,7 @@ when it was written. [The manual](../README.md#documentation) describes the prod
 | entry | in part replaced by |
 | --- | --- |
 | [The admin API, the command line and the dashboard](admin.md) |  |
+| [Protocols 6 and 7, and format 4](versions-of-0.6.0.md) |  |
 | [The dashboard](dashboard.md) |  |
 | [Orders, rollbacks and verdicts](orders.md) | [orders-once](orders-once.md) |
 | [Orders that take effect once](orders-once.md) |  |
@@ -301,6 +302,7 @@ when it was written. [The manual](../README.md#documentation) describes the prod
 | entry | in part replaced by |
 | --- | --- |
 | [Where a full-size rollout's time goes](where-the-time-goes.md) |  |
+| [What the rules of 0.6.0 cost](cost-of-the-rules-of-0.6.0.md) |  |
 | [Measuring and checking from outside](benchmarks.md) |  |
 | [The baseline](baseline.md) |  |
 | [A workload for heavy, uneven fleets](agents-workload.md) |  |

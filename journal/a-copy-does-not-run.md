@@ -19,7 +19,7 @@ A proved address is recorded, and needs no proof again. A store of 0.5.0 has no 
 | option | why not |
 | --- | --- |
 | An id in the store | It is copied too. |
-| The addresses in `meta/cluster`, as a study proposed | 0.5.0 reads that object as a string. |
+| The addresses in `meta/cluster`, as a first design proposed | 0.5.0 reads that object as a string. |
 | An id in each supervisor's directory | A new pod has none. |
 | Ending the old nodes when the copy starts | That would let a second cluster stop the first. |
 
@@ -31,7 +31,7 @@ A proved address is recorded, and needs no proof again. A store of 0.5.0 has no 
 4. Copy what has changed, and go back to 3, until a pass finds no open log and no change.
 5. Mark the old store as left. Only then open the new one.
 
-The study's order was "fence, then copy", once. That is not enough. A fenced node can still swap a lease and delete the packs that it named, until it notices the fence, so one pass can see the old lease and miss its packs.
+The first design's order was "fence, then copy", once. That is not enough. A fenced node can still swap a lease and delete the packs that it named, until it notices the fence, so one pass can see the old lease and miss its packs.
 Two equal listings with a copy between them show one state. They also show a node whose damaged record could not be fenced, since it goes on appending: after 30 passes the move names a key and stops.
 
 Other traps:

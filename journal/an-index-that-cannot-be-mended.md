@@ -8,7 +8,7 @@ The objects are then missing, which fleets notice and report as any other damage
 
 | option | why not |
 | --- | --- |
-| Replicate the store | A study put Raft at 4,000 to 6,000 lines, beside the store's 3,775, since packs of gigabytes need their own replication. It stays a stand-in. |
+| Replicate the store | A first design put Raft at 4,000 to 6,000 lines, beside the store's 3,775, since packs of gigabytes need their own replication. It stays a stand-in. |
 | Delete all self-mending, 782 lines | One flipped bit would then lose objects. |
 | Drop the span unasked | Keys would read as absent, and the operator may have a sound copy of the disk. |
 | Exit, and mend by a command on the directory | In Kubernetes nobody can run a command in a container that keeps exiting. |

@@ -29,7 +29,7 @@ The prototype took every empty answer without a length for cut. Wrong bodies fel
 
 ## Reads
 
-The study left reads alone. But a cut redirect takes a GET to another cell just as well, and `send` would return that cell's data. So over plain HTTP a read is marked too, and `send` follows its redirects itself, each once it is whole.
+The first design left reads alone. But a cut redirect takes a GET to another cell just as well, and `send` would return that cell's data. So over plain HTTP a read is marked too, and `send` follows its redirects itself, each once it is whole.
 That repeats few of `fetch`'s rules: 20 hops, only HTTP, and no credentials to another origin. With TLS a cut is an error, and `fetch` follows as before.
 
 A write's redirect is not followed in that way. Its hops would be two writes under one call, and a failure of the second would again hide the first.

@@ -12,7 +12,7 @@ So once a record is gone, the age is past the term for good. No clock of any mac
 
 | option | verdict |
 | --- | --- |
-| Every answer tells the age, as the study had it. | It costs a write to a shared table for each answer, and an estimate seldom needs it. |
+| Every answer tells the age, as the first design had it. | It costs a write to a shared table for each answer, and an estimate seldom needs it. |
 | Only a refusal tells it. | Chosen. A node turns away a request whose term is over 5 s off, before the app sees it, and the gateway dates it again. |
 | The first attempt runs undated, and learns the age from its answer. | That answer is just what gets lost. |
 | A lease's age | It is as old as the lease's last change. |
@@ -27,7 +27,7 @@ Reads are dated too, since any request may write. In return, hosts whose clocks 
 - A request that only asks for the age can be lost with its node. Taken for unknown, it could never be dated, and a gateway's first request to a dead node would get 504. It cannot have run, so it counts as not sent.
 - A retry cannot be dated again, and a failover leaves its term too far ahead. So a retry may be 2 minutes off, and its record then lasts longer.
 - The check at the door is not the safeguard, since an attempt can wait behind others. The transaction checks again.
-- The study would delete the wall clocks. But a node of 0.5.0 tells no age and checks no term, and it is the app's own program, which may run for long.
+- The first design would delete the wall clocks. But a node of 0.5.0 tells no age and checks no term, and it is the app's own program, which may run for long.
   So a request that has met one keeps the old check, with its old assumption. The only stricter choice is never to retry there, which would fail requests in every crash.
 - Mail is not dated. Its letters are numbered, and each node would pay the hop for each range that it writes to.
 

@@ -55,7 +55,7 @@ Their writes then count only by the rule above, so the release after that is hel
 | question | chosen | rejected, and why |
 | --- | --- | --- |
 | Who decides what is stored | The leader, through reports that are made anyway. A thousand nodes that offer one shape upload three samples. | Each node lists the store: 1,000 nodes with 200 shapes make 200,000 listings at each deploy, or as many uploads when a fleet is new. A token that goes round: at a second a node, a rare sample waits 17 minutes. |
-| How a purge finds a sample | Hashes in the index. | The hash in the object's name, as a study proposed. A sample can have 33 cells, and an upload that lands after the purge would be a valid sample to the next leader. |
+| How a purge finds a sample | Hashes in the index. | The hash in the object's name, as a first design proposed. A sample can have 33 cells, and an upload that lands after the purge would be a valid sample to the next leader. |
 | The key | One for each sample, kept in an index that is sealed as secrets are. Rotation then needs nothing new, and a node learns only the keys of what it runs. | One key of the fleet in each node: a late upload stays readable. |
 | What must run | One sample of each shape. | All three: three times the work, on routes that fresh samples mostly cover. One for each route: most faults show in one shape. |
 | After an acceptance | Excuse the samples. | Delete them: a route that was only short of time would lose its memory. |

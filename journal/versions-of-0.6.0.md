@@ -22,7 +22,9 @@ Our first try derived both numbers from the protocol. Two tests of upgrades then
 
 The gate on format 3 with `Progress.Upgraded`, the refusals of outdated nodes in backups, imports, restores and rotations, the command's question whether its leader checks versions, and a few fields that only protocol 4 read.
 
-One trap: `Outdated` compared a node's protocol with the newest. Raising the number would have made it refuse `fleet import --replace` on every program of 0.5.0.
+A second reader (a model) found two fields that we had wrongly deleted with those. Only protocol 4 and 5 lacked `CallsRoll` and `KnowsWithdrawn`, but a leader of 0.5.0 looks for both, so they are still sent.
+
+Another trap: `Outdated` compared a node's protocol with the newest. Raising the number would have made it refuse `fleet import --replace` on every program of 0.5.0.
 
 `deploy --upgrade` is still accepted, and does nothing. The manual of 0.5.0 tells scripts to pass it, and nobody would gain if they failed.
 A verdict about formats in a stored record is still told from a real one, since that is data.

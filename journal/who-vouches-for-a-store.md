@@ -15,9 +15,9 @@ Each store process keeps a **roll** of witnesses in `witnesses.json`, beside its
 
 | option | why not |
 | --- | --- |
-| Every object under `meta/witnesses/`, as a study proposed | Each directory that a controller has ever had left one, so many a cluster of 0.5.0 would need a person for its upgrade. And of several store processes, only one has each. |
+| Every object under `meta/witnesses/`, as a first design proposed | Each directory that a controller has ever had left one, so many a cluster of 0.5.0 would need a person for its upgrade. And of several store processes, only one has each. |
 | Every listed controller | One that stops cleanly takes itself off the list, so a copy of a stopped cluster would wait for nobody. |
-| `cluster forget` takes a witness off, as the study proposed | A cluster that was scaled down months ago would stop at its store's next restart. The 30 s do the same with no person. |
+| `cluster forget` takes a witness off, as the first design proposed | A cluster that was scaled down months ago would stop at its store's next restart. The 30 s do the same with no person. |
 | An id for each start of the store | It is copied with the store. |
 
 A store with no roll, as 0.5.0 leaves it, goes by the old rule for that one start. Controllers of 0.5.0 are never put on a roll, but one that is on it still vouches after a rollback.

@@ -1,8 +1,9 @@
 package controller
 
-import "sluice.dev/sluice/internal/base/rpc"
+// repairProtocol is the first in which nodes repair ranges and compare letters.
+const repairProtocol = 7
 
-// Outdated reports whether some of a fleet's cells are on a program of an earlier protocol. It knows of the nodes that Holders has returned.
+// Outdated reports whether some of a fleet's cells are on a program from before repairProtocol. It knows of the nodes that Holders has returned.
 func (c *Controller) Outdated(name string) (outdated bool, _ error) {
 	r, err := c.runner(name)
 	if err != nil {
@@ -10,7 +11,7 @@ func (c *Controller) Outdated(name string) (outdated bool, _ error) {
 	}
 	r.note(func() {
 		for _, n := range r.known.Nodes {
-			outdated = outdated || len(n.Ranges) > 0 && !n.Gone() && n.Report != nil && n.Report.Protocol < rpc.Protocol
+			outdated = outdated || len(n.Ranges) > 0 && !n.Gone() && n.Report != nil && n.Report.Protocol < repairProtocol
 		}
 	})
 	return outdated, nil

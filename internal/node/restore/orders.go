@@ -106,7 +106,7 @@ func (rs *Restorer) Find(ctx context.Context, o cellops.Find) (found cellops.Fou
 			found.Unknown = append(found.Unknown, name)
 		}
 	}
-	if o.Where != "" {
+	if found.KnowsWithdrawn = true; o.Where != "" {
 		return rs.narrow(ctx, found, o)
 	}
 	return found, nil

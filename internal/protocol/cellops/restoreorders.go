@@ -95,6 +95,8 @@ type Found struct {
 	Unmatched int `json:"unmatched,omitempty"`
 	// Unknown has the names of cells that do not exist, and did not at the point or since.
 	Unknown []string `json:"unknown,omitempty"`
+	// KnowsWithdrawn is always set. A leader of protocol 6 refuses some restores without it.
+	KnowsWithdrawn bool `json:"knowsWithdrawn,omitempty"`
 }
 
 // Move is one cell of a restore's plan: the state in which it was found, and the one that it goes back to.

@@ -114,6 +114,8 @@ type State struct {
 	Copies *CopySpace `json:"copies,omitempty"`
 	// StrictReads says that the host passes that setting on to its nodes. One of protocol 6 drops it.
 	StrictReads bool `json:"strictReads,omitempty"`
+	// CallsRoll is always set. A leader of protocol 6 takes no roll call without it.
+	CallsRoll bool `json:"callsRoll,omitempty"`
 	// CannotConfine says why the host refuses confined programs, if it does.
 	CannotConfine string    `json:"cannotConfine,omitempty"`
 	Programs      []string  `json:"programs"`

@@ -43,3 +43,6 @@ In a plain outage they all do. One that has led since, or has seen another lead,
 
 **A second reader** (a model) found that the proof covered less than the code left open. A leader that had lost only the store never listed a new controller, even one that could reach it.
 That is just what an operator starts when the only controller has lost the store. Each controller now greets the others after each listing, and they ask it too: `TestALeaderWithoutTheStoreLearnsOfANewControllerThatCanReachIt`. For the rest, the proof holds.
+
+**A command could miss the reason every time.** In one full run, `TestALeaderWithoutTheStoreLetsATokenInOnlyWhileEveryStandbyFollowsIt` saw only timeouts for two minutes. By reading, a leader in doubt waits 3 s for the store every 10 s,
+and a command's probe waits 2 s. Two such probes stretch that cycle to 15 s, which divides the command's patience of 30 s. So commands in a row all gave up inside a wait. A command that gives up on a timeout now also says what the leader last told it. The test is unchanged.

@@ -189,6 +189,7 @@ func isFinal(err error) bool {
 // do repeats attempt until a leader has answered it.
 func (c *Client) do(ctx context.Context, attempt func(ctx context.Context, addr string) error) error {
 	var failingSince time.Time
+	var said *rpc.Error
 	for {
 		leader, err := c.currentLeader(ctx)
 		if err == nil {
@@ -207,6 +208,11 @@ func (c *Client) do(ctx context.Context, attempt func(ctx context.Context, addr 
 			patience = min(patience, firstPatience)
 		}
 		c.mu.Unlock()
+		if refusal, refused := errors.AsType[*rpc.Error](err); refused {
+			said = refusal
+		} else if said != nil && errors.Is(err, context.DeadlineExceeded) { // A leader without the store is slow now and then, which explains nothing.
+			err = fmt.Errorf("%w; before that: %s", err, said.Message)
+		}
 		if time.Since(failingSince) >= patience {
 			return fmt.Errorf("gave up on the controllers at %s after %s: %w", addrs, patience, err)
 		}

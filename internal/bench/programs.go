@@ -8,6 +8,7 @@ import (
 	"path/filepath"
 
 	"sluice.dev/sluice"
+	"sluice.dev/sluice/internal/base/checkout"
 	"sluice.dev/sluice/internal/bench/rig"
 	"sluice.dev/sluice/internal/bench/twin"
 )
@@ -56,7 +57,7 @@ func (p Programs) BuildAll(ctx context.Context) error {
 
 func (p Programs) sluice(ctx context.Context) (string, error) {
 	_, missing := os.Stat(filepath.Join(p.Dir, "sluice"))
-	if _, outside := rig.FindSource(); missing != nil && outside != nil && p.Source == "" {
+	if _, outside := checkout.Find(); missing != nil && outside != nil && p.Source == "" {
 		return os.Executable() // The source that it carries is only the library's and the examples'.
 	}
 	return p.find("sluice", func(source, out string) error { return rig.BuildSluice(ctx, source, out) })
@@ -81,7 +82,7 @@ func (p Programs) find(name string, build func(source, out string) error) (strin
 		return path, nil
 	}
 	if p.Source == "" {
-		p.Source, _ = rig.FindSource() // Outside a checkout there is none.
+		p.Source, _ = checkout.Find() // Outside a checkout there is none.
 	}
 	if p.Source == "" {
 		if p.Source, err = os.MkdirTemp("", "sluice-source-"); err != nil {

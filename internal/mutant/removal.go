@@ -6,10 +6,11 @@ import (
 	"os"
 	"path/filepath"
 	"regexp"
-	"runtime"
 	"strings"
 	"sync"
 	"testing"
+
+	"sluice.dev/sluice/internal/base/checkout"
 )
 
 // Removal takes one safeguard out of the source.
@@ -57,9 +58,12 @@ var markerPattern = regexp.MustCompile(`(?m)^\t*// Safeguard: (.+)\.$`)
 
 // markers reads every comment that names a safeguard.
 var markers = sync.OnceValues(func() (map[string][]marker, error) {
-	_, self, _, _ := runtime.Caller(0)
+	root, err := checkout.Find()
+	if err != nil {
+		return nil, err
+	}
 	found := map[string][]marker{}
-	err := filepath.WalkDir(filepath.Dir(filepath.Dir(self)), func(path string, _ fs.DirEntry, err error) error {
+	err = filepath.WalkDir(filepath.Join(root, "internal"), func(path string, _ fs.DirEntry, err error) error {
 		if err != nil || !strings.HasSuffix(path, ".go") || strings.HasSuffix(path, "_test.go") {
 			return err
 		}

@@ -4,28 +4,9 @@ package rig
 
 import (
 	"context"
-	"errors"
 	"fmt"
-	"os"
 	"os/exec"
-	"path/filepath"
 )
-
-// FindSource returns the root of the Sluice source tree that has the working directory in it.
-func FindSource() (string, error) {
-	dir, err := os.Getwd()
-	if err != nil {
-		return "", err
-	}
-	for ; ; dir = filepath.Dir(dir) {
-		if _, err := os.Stat(filepath.Join(dir, "cmd", "sluice")); err == nil {
-			return dir, nil
-		}
-		if dir == filepath.Dir(dir) {
-			return "", errors.New("the example app is built from source: run this inside a checkout of Sluice")
-		}
-	}
-}
 
 // Build compiles the package pkg of the tree at source into the file out, an absolute path.
 func Build(ctx context.Context, source, pkg, out, ldflags string, flags ...string) error {

@@ -12,6 +12,7 @@ import (
 	"syscall"
 	"testing"
 
+	"sluice.dev/sluice/internal/base/checkout"
 	"sluice.dev/sluice/internal/bench/rig"
 )
 
@@ -19,7 +20,7 @@ import (
 type workspace struct{ source, dir string }
 
 var findWorkspace = sync.OnceValues(func() (workspace, error) {
-	source, err := rig.FindSource()
+	source, err := checkout.Find()
 	if err != nil {
 		return workspace{}, err
 	}

@@ -6,12 +6,12 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
-	"runtime"
 	"slices"
 	"strings"
 	"sync"
 	"testing"
 
+	"sluice.dev/sluice/internal/base/checkout"
 	"sluice.dev/sluice/internal/cli/bundler"
 	"sluice.dev/sluice/internal/testkit"
 )
@@ -39,10 +39,15 @@ func Versions(t testing.TB) []NodeJS {
 	return onPath()
 }
 
+// root is found before any test can change the working directory.
+var root, rootErr = checkout.Find()
+
 // PackageDir is that of the npm package's source.
 func PackageDir() string {
-	_, here, _, _ := runtime.Caller(0)
-	return filepath.Join(here, "../../../../typescript")
+	if rootErr != nil {
+		panic(rootErr)
+	}
+	return filepath.Join(root, "typescript")
 }
 
 // Installed returns the folder of a package that the npm package's lock file lists. It skips the test if that is not installed.

@@ -85,7 +85,8 @@ type entry struct {
 	Chunks []chunk     `json:"chunks"`
 	// Commit is as in cellops.Parcel.
 	Commit uint64 `json:"commit,omitempty"`
-	// So are Waiting and HasEntries.
+	// So are Stamped, Waiting and HasEntries.
+	Stamped    int64  `json:"stamped,omitempty"`
 	Waiting    string `json:"waiting,omitempty"`
 	HasEntries bool   `json:"hasEntries,omitempty"`
 }

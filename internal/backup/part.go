@@ -7,6 +7,7 @@ import (
 	"slices"
 
 	"sluice.dev/sluice/internal/protocol/cellops"
+	"sluice.dev/sluice/internal/protocol/damage"
 	"sluice.dev/sluice/internal/protocol/keyspace"
 )
 
@@ -49,12 +50,13 @@ func (a Archive) Part(ctx context.Context, b Backup, span keyspace.Range, wanted
 	return p, nil
 }
 
-// Cells names them.
-func (p Part) Cells() (names []string) {
+// Cells has the age of each one's copy.
+func (p Part) Cells() map[string]damage.Age {
+	ages := map[string]damage.Age{}
 	for _, e := range p.entries {
-		names = append(names, e.Cell)
+		ages[e.Cell] = damage.Age{Second: e.Stamped, Commit: e.Commit}
 	}
-	return names
+	return ages
 }
 
 // Stream writes them as parcels.

@@ -215,7 +215,7 @@ func (r restorer) stream(ctx context.Context, entries []entry, w io.Writer) erro
 	buffered := bufio.NewWriterSize(w, cellops.ChunkBytes)
 	out := cellops.NewParcelWriter(buffered)
 	for _, e := range entries {
-		if err := out.Parcel(cellops.Parcel{Cell: e.Cell, Bytes: e.Bytes, Commit: e.Commit, Waiting: e.Waiting}); err != nil {
+		if err := out.Parcel(cellops.Parcel{Cell: e.Cell, Bytes: e.Bytes, Commit: e.Commit, Stamped: e.Stamped, Waiting: e.Waiting}); err != nil {
 			return err
 		}
 		for _, piece := range e.Chunks {

@@ -212,12 +212,12 @@ func (r *fleetRepair) partFor(ctx context.Context, loss damage.Loss) (backup.Par
 }
 
 // withBackup foretells which cells a backup will replace. The node also leaves out those that have been deleted or purged since.
-func withBackup(loss damage.Loss, cells []string, began time.Time) damage.Loss {
-	for _, name := range cells {
+func withBackup(loss damage.Loss, cells map[string]damage.Age, began time.Time) damage.Loss {
+	for name, copied := range cells {
 		at, listed := loss.Find(name)
 		if !listed {
 			loss.Cells = slices.Insert(loss.Cells, at, damage.Cell{Name: name, FromBackup: true})
-		} else if c := loss.Cells[at]; !c.Purged && c.Left.Unix() < began.Unix() {
+		} else if c := loss.Cells[at]; !c.Purged && damage.BackupIsNewer(began.Unix(), copied, damage.Age{Second: c.Left.Unix(), Commit: c.Commit}) {
 			loss.Cells[at] = damage.Cell{Name: name, FromBackup: true}
 		}
 	}

@@ -180,7 +180,7 @@ func (r *repairer) leave(a *assessment, name string, all, whole []pack.Piece) {
 func (a *assessment) list(name string) {
 	c := damage.Cell{Name: name}
 	if left := a.left[name]; exists(left) {
-		c.Left = time.Unix(left.Stamped, 0).UTC()
+		c.Left, c.Commit = time.Unix(left.Stamped, 0).UTC(), left.Info.Commit
 	}
 	a.loss.Cells = append(a.loss.Cells, c)
 }

@@ -144,10 +144,12 @@ func (s *Server) Repair(ctx context.Context, span keyspace.Range, terms damage.T
 
 // wants reports whether a cell is better off with the state of a backup that began in some second.
 // One that has left no trace may have been in a lost pack. It does not come back if it has been purged since.
-func (j *job) wants(ctx context.Context, cell string, asOf int64) (bool, error) {
+func (j *job) wants(ctx context.Context, p cellops.Parcel, asOf int64) (bool, error) {
+	cell := p.Cell
 	_, listed := j.loss.Find(cell)
 	left, isLeft := j.Left(cell)
-	if !j.loss.Range.Contains(keyspace.HashOf(cell)) || !listed && !j.loss.Whole || isLeft && left.Stamped >= asOf || j.purges[cell] != nil {
+	isOlder := isLeft && !damage.BackupIsNewer(asOf, damage.Age{Second: p.Stamped, Commit: p.Commit}, damage.Age{Second: left.Stamped, Commit: left.Info.Commit})
+	if !j.loss.Range.Contains(keyspace.HashOf(cell)) || !listed && !j.loss.Whole || isOlder || j.purges[cell] != nil {
 		return false, nil
 	}
 	purged, err := purge.Last(ctx, j.kernel.Engine.FleetStore(), cellops.IDOf(cell).Check)
@@ -157,7 +159,7 @@ func (j *job) wants(ctx context.Context, cell string, asOf int64) (bool, error) 
 func (j *job) offer(ctx context.Context, p cellops.Parcel, next func() (cellops.Chunk, error), asOf int64) error {
 	ctx, release := context.WithCancel(ctx)
 	defer release()
-	if wanted, err := j.wants(ctx, p.Cell, asOf); !wanted || err != nil || p.Bytes == 0 {
+	if wanted, err := j.wants(ctx, p, asOf); !wanted || err != nil || p.Bytes == 0 {
 		return cmp.Or(err, p.Unpack(io.Discard, next))
 	}
 	file, err := j.copier.NewSpool(ctx)

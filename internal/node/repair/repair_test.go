@@ -135,6 +135,28 @@ func TestARepairTakesFromABackupOnlyWhatIsNewerThanWhatIsLeft(t *testing.T) {
 	})
 }
 
+func TestARepairTakesAWriteThatTheBackupHadInItsFirstSecond(t *testing.T) {
+	InWorld(t, Counter(nil), func(t *testing.T, w *World) {
+		w.Expect(w.Request("a", "/"), "200 n=1.")
+		began := time.Now()
+		Check(w.Handoff(t.Context(), control.HandoffOrder{Order: control.Order{Target: w.Kernel.Name}, Moves: []control.Move{{Ranges: EveryCell}}}))
+		Check(w.Acquire(t.Context(), control.AcquireOrder{Order: control.Order{Target: w.Kernel.Name}, Ranges: EveryCell}))
+		w.Expect(w.Request("a", "/"), "200 n=2.")
+		var stream bytes.Buffer
+		out, file := cellops.NewParcelWriter(&stream), w.RawFile("a")
+		Check(out.Parcel(cellops.Parcel{Cell: "a", Print: sha256.Sum256(file), Bytes: int64(len(file)), Commit: w.Commits("a")}))
+		Check(out.Chunk(cellops.Chunk{Sum: sha256.Sum256(file), Packed: cellops.Pack(file)}))
+		Check(out.End())
+		restart(w, lose(w))
+		loss := Must(w.Loss(t.Context(), keyspace.Root))
+		if len(loss.Cells) != 1 || loss.Cells[0].Left.Unix() != began.Unix() {
+			t.Fatalf("what is left is not of the backup's second: %+v", loss.Cells)
+		}
+		Must(w.Repairs.Repair(t.Context(), keyspace.Root, damage.Terms{Objects: loss.Objects, AsOf: began.Unix()}, &stream))
+		w.Expect(w.Request("a", "/"), "200 n=3.")
+	})
+}
+
 func TestACellThatComesBackAfterAReleaseHasItsMigrationsBeforeItServes(t *testing.T) {
 	InWorld(t, Scripted(`CREATE TABLE t (x)`), func(t *testing.T, w *World) {
 		w.Expect(w.Script("a", `INSERT INTO t VALUES (1)`), "200")

@@ -45,6 +45,8 @@ type Cell struct {
 	Name string `json:"name"`
 	// Left is when its last whole state was written. It is zero if there is none, and the cell is then deleted.
 	Left time.Time `json:"left,omitzero"`
+	// Commit is the number of that state's last commit.
+	Commit uint64 `json:"commit,omitempty"`
 	// FromBackup says that it has got a backup's state instead.
 	FromBackup bool `json:"fromBackup,omitempty"`
 	// Purged says that a purge has yet to erase it. It then gets no backup's state, and keeps its last whole one only if that is from after the purge's deletion.

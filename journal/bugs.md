@@ -357,6 +357,7 @@ and [the journal's index](README.md) has the design decisions.
 
 ## History, restores and backups
 
+- [A repair kept an older state, though the backup had the lost write](bug-repair-prefers-older-state.md)
 - [K4.16: After an interrupted `backup restore`, timers and mail wait for an operator](bug-interrupted-restore-holds-mail.md)
 - [A16: A backup could not be verified or restored over a slow link](bug-backup-fails-on-slow-link.md)
 - [J35: A backup was refused by a fleet that it fitted, and taken by one that it did not](bug-backup-fits-the-wrong-fleets.md)

@@ -349,6 +349,7 @@ func (p *teller) backUpMidway() {
 	job, drill := p.backingUp(place, upTo(p.r, time.Second))
 	done := p.restore(turn{Aim: toTime, Point: at, Must: p.crowd}, []string{point}, job)
 	drill()
+	p.keepPace(setup{2, "7d", ""}, 2)
 	job, drill = p.backingUp(place, 0)
 	done = p.undo(done, job)
 	drill()

@@ -284,7 +284,7 @@ func (r *runner) start(a action.Action) {
 		label = "dry"
 	}
 	name := fmt.Sprintf("%s-%s-e%d-%d", r.name, label, t.Epoch, t.nodeSerial.Add(1))
-	unreserve, ok := t.hosts.reserve(a, r.id, name, r.policy.Confined)
+	starting, unreserve, ok := t.hosts.reserve(a, r.known, name)
 	if !ok {
 		return
 	}
@@ -319,7 +319,7 @@ func (r *runner) start(a action.Action) {
 			}
 			process, err = client.Start(ctx, order)
 			return err
-		}, timing.Start, up)
+		}, timing.Start, starting)
 		if r.ctx.Err() != nil {
 			return
 		} else if err != nil {

@@ -14,8 +14,6 @@ import (
 
 	"sluice.dev/sluice/internal/base/clock"
 	"sluice.dev/sluice/internal/base/record"
-	"sluice.dev/sluice/internal/controller/action"
-	"sluice.dev/sluice/internal/controller/diagnose"
 	"sluice.dev/sluice/internal/controller/observe"
 	"sluice.dev/sluice/internal/controller/slowhost"
 	"sluice.dev/sluice/internal/controller/timing"
@@ -68,26 +66,11 @@ type machine struct {
 	// byFleet has state's processes by their fleet's ID. nodes and trusted count them as observe.Host does.
 	byFleet        map[string][]host.Process
 	nodes, trusted int
-	// starts has the nodes that were sent for and are not yet ready, by name.
-	starts  map[string]*start
-	reaping atomic.Bool
-	pulses  pulses
-	// shortUntil is when it will no longer count as short of cores for its starts.
-	shortUntil time.Duration
+	allowance      allowance
+	reaping        atomic.Bool
+	pulses         pulses
 	// rollSent is when the oldest roll call left that the host has yet to answer, or zero.
 	rollSent time.Duration
-}
-
-// start is a node that was sent for.
-type start struct {
-	fleetID          string
-	rank             observe.Rank
-	at               time.Duration
-	confined, listed bool
-}
-
-func (s *start) describe(now, starved time.Duration) observe.Start {
-	return observe.Start{FleetID: s.fleetID, Rank: s.rank, Age: now - s.at, Starved: starved}
 }
 
 func newHostTable(t *term) *hostTable {
@@ -174,7 +157,7 @@ func (h *hostTable) readRoster() error {
 	for _, member := range members {
 		m := h.byName[member.Name]
 		if m == nil {
-			m = &machine{stop: func() {}, starts: map[string]*start{}}
+			m = &machine{stop: func() {}, allowance: allowance{starts: map[string]*start{}, trials: map[string]int{}}}
 		}
 		if i, found := slices.BinarySearchFunc(h.sorted, member.Name, func(m *machine, name string) int { return cmp.Compare(m.Name, name) }); !found {
 			h.byName[member.Name], h.sorted = m, slices.Insert(h.sorted, i, m)
@@ -244,29 +227,28 @@ func (h *hostTable) note(ctx context.Context, m *machine, state host.State, err 
 	defer h.mu.Unlock()
 	now, up := h.term.now(), m.up != nil && m.up.Err() == nil
 	switch {
-	case ctx.Err() != nil, err != nil && !up:
+	case ctx.Err() != nil:
 		return nil
 	case err != nil:
-		h.term.config.Log.Warn("a host does not answer", "host", m.Name, "error", err)
-		m.down()
+		if up {
+			h.term.config.Log.Warn("a host does not answer", "host", m.Name, "error", err)
+			m.down()
+		}
+		m.noteSilence(now)
 		return nil
 	case !up:
 		m.up, m.down = context.WithCancel(ctx)
 		m.arrived = now
 	}
-	for name, s := range m.starts {
-		if s.describe(now, state.Starved[name]).LacksCore() {
-			m.shortUntil = now + timing.StartTurn
-		}
-	}
+	m.allowance.noteAnswer(ctx, now, state)
 	before, same, leaves := m.byFleet, up && state.Version == m.state.Version, state.Leaving && !m.state.Leaving
 	if m.heard, h.heard, m.state = now, now, state; same {
 		return nil
 	}
 	m.byFleet, m.nodes, m.trusted = map[string][]host.Process{}, 0, 0
 	for _, p := range state.Processes {
-		if m.byFleet[p.FleetID] = append(m.byFleet[p.FleetID], p); m.starts[p.Node.Name] != nil {
-			m.starts[p.Node.Name].listed = true
+		if m.byFleet[p.FleetID] = append(m.byFleet[p.FleetID], p); m.allowance.starts[p.Node.Name] != nil {
+			m.allowance.starts[p.Node.Name].listed = true
 		}
 		if !p.Exited {
 			if m.nodes++; !strings.Contains(p.Fleet, ".") {
@@ -336,31 +318,11 @@ func (h *hostTable) describe(m *machine, now time.Duration) observe.Host {
 	if !m.reachable(now) {
 		seen.Silent = now - m.heard + 1
 	}
-	// A quota shows only in the vitals.
-	cores := min(m.state.Cores, cmp.Or(m.pulses.vitals.Cores, m.state.Cores))
-	seen.Allowance, seen.Starved = observe.Allowance{Cores: cores, Short: now < m.shortUntil}, m.state.Starved
-	for name, s := range m.starts {
+	seen.Allowance, seen.Starved = m.describeAllowance(now), m.state.Starved
+	for _, s := range m.allowance.starts {
 		seen.Debit(s.confined, s.listed)
-		seen.Allowance.Starts = append(seen.Allowance.Starts, s.describe(now, m.state.Starved[name]))
 	}
 	return seen
-}
-
-// reserve debits a host for a node, unless it has no room or the start must wait. Fleets plan side by side, so only this check is certain.
-func (h *hostTable) reserve(a action.Action, fleetID, node string, confined bool) (undo func(), ok bool) {
-	h.mu.Lock()
-	defer h.mu.Unlock()
-	m, now := h.byName[a.Host], h.term.now()
-	seen, rank := diagnose.Host{Host: h.describe(m, now)}, observe.RankOf(!a.CanWait, confined)
-	if seen.Objection(confined) != diagnose.NoObjection || !seen.Allowance.Admits(fleetID, rank) {
-		return nil, false
-	}
-	m.starts[node] = &start{fleetID: fleetID, rank: rank, at: now, confined: confined}
-	return func() {
-		h.mu.Lock()
-		defer h.mu.Unlock()
-		delete(m.starts, node)
-	}, true
 }
 
 // reach returns a host's client, and a context that ends when the host stops answering.

@@ -44,7 +44,6 @@ func keepSealed(ctx context.Context, r *runner, p comparison.Process) func() {
 	t := r.term
 	release, _ := r.known.Release(p.Release)
 	order := host.SealOrder{FetchOrder: r.fetchOrder(p.Host, release), Config: r.launchConfig(lease.Node{Name: p.Name, Release: p.Release}, release)}
-	order.KeepPriority = p.KeepPriority
 	var addr string
 	if i := slices.IndexFunc(r.known.Hosts, func(h observe.Host) bool { return h.Name == p.Host }); i >= 0 {
 		addr = r.known.Hosts[i].Addr
@@ -60,6 +59,11 @@ func keepSealed(ctx context.Context, r *runner, p comparison.Process) func() {
 		return sealed, err
 	}
 	return func() {
+		unreserve, admitted := awaitAllowance(ctx, r, p)
+		if !admitted {
+			return
+		}
+		defer unreserve()
 		var pid int
 		for ctx.Err() == nil {
 			asked := t.now()
@@ -85,4 +89,19 @@ func keepSealed(ctx context.Context, r *runner, p comparison.Process) func() {
 		order.End = true
 		_, _ = give() // A process that is no longer ordered ends by itself, a little later.
 	}
+}
+
+// awaitAllowance has the plan see a full host until the process is admitted. It reports false if ctx ends first.
+func awaitAllowance(ctx context.Context, r *runner, p comparison.Process) (unreserve func(), admitted bool) {
+	for t := r.term; ctx.Err() == nil; t.sleep(ctx, sealPulse, nil) {
+		if unreserve, admitted = t.hosts.reserveTrial(p.Host, r.id); admitted {
+			break
+		}
+		r.learn(func() {
+			if ctx.Err() == nil {
+				r.known.Sealing.Processes[p.Name] = observe.SealedProcess{Refusal: "it is short of cores, and has other work first", HostFull: true, Asked: t.now()}
+			}
+		})
+	}
+	return unreserve, admitted
 }

@@ -84,7 +84,7 @@ func (w *warmCopies) round() {
 		return unknown || len(last.Ranges)+len(orders[k.Name]) == 0
 	})
 	w.ask(concerned, func(k keeper) host.CopyOrder {
-		return host.CopyOrder{Ranges: orders[k.Name], BytesPerSecond: divideUp(budget, max(len(orders), 1))}
+		return host.CopyOrder{Ranges: orders[k.Name], BytesPerSecond: k.Allowance.CopyPace(divideUp(budget, max(len(orders), 1)))}
 	})
 
 	world.Hosts = w.hostsOf(keepers)

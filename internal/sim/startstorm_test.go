@@ -7,7 +7,6 @@ import (
 	"time"
 
 	"sluice.dev/sluice/internal/protocol/fleet"
-	"sluice.dev/sluice/internal/testkit"
 )
 
 // replaced returns whether each of some nodes has a successor that is ready, and every fleet is well again.
@@ -115,8 +114,7 @@ func TestASupervisorThatWaitsForACoreLosesNoStart(t *testing.T) {
 	})
 }
 
-func TestSERVE80ManyFleetsWhoseRepairsSpinKeepAnotherRepairWaiting(t *testing.T) {
-	var took time.Duration
+func TestManyFleetsWhoseRepairsSpinKeepNoLaterRepairWaiting(t *testing.T) {
 	scenario(t, 1, func(b *testbed) {
 		b.serve(1, "")
 		lost := b.holders()[0]
@@ -128,7 +126,37 @@ func TestSERVE80ManyFleetsWhoseRepairsSpinKeepAnotherRepairWaiting(t *testing.T)
 		b.Run(5 * time.Second)
 		b.pace.work = 0
 		lost.exit(true)
-		took = b.await("repair", 2*time.Minute, func() bool { return !slices.Contains(b.holders(), lost) })
+		b.await("repair", 500*time.Millisecond, func() bool { return !slices.Contains(b.holders(), lost) })
 	})
-	testkit.KnownIssue(t, took > 5*time.Second, "the repair took %s", took)
+}
+
+func TestNoOrderToStartIsCancelledWhileASupervisorWaitsForACore(t *testing.T) {
+	scenario(t, 1, func(b *testbed) {
+		const fleets = 40
+		b.await("deploys", time.Minute, b.deployAll(fleetNames(fleets), 1))
+		b.Run(5 * time.Second)
+		b.pace.work, b.pace.cores = time.Second, 1
+		back := b.replaced(fleetNames(fleets), b.killAllNodes())
+		b.Run(300 * time.Millisecond)
+		for began := b.Now(); !back(); b.Run(8 * time.Second) {
+			if b.Now()-began > 2*time.Minute {
+				t.Fatalf("the fleets are not back, after %d starts", len(b.allNodes())-fleets)
+			}
+			b.hosts[0].Pause(7 * time.Second)
+		}
+		if starts := len(b.allNodes()) - fleets; starts != fleets {
+			t.Errorf("%d nodes were started for %d", starts, fleets)
+		}
+	})
+}
+
+func TestStartsThatTogetherNeedOverTenReadyTimeoutsAreNotLate(t *testing.T) {
+	scenario(t, 1, func(b *testbed) {
+		b.serve(8, "")
+		b.pace.work, b.pace.cores = 10*time.Second, 0.5
+		b.await("recovery", 170*time.Second, b.replaced([]string{"notes"}, b.killAllNodes()))
+		if starts := len(b.allNodes()); starts != 16 {
+			t.Errorf("%d nodes were started", starts)
+		}
+	})
 }

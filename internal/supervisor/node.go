@@ -91,6 +91,8 @@ type node struct {
 	// starved is as in host.State, and lived is the rest of its life. Only watchProcessors uses that.
 	starved atomic.Int64
 	lived   time.Duration
+	// born is zero for a node that an earlier supervisor started.
+	born time.Time
 	// offence is why the supervisor ended the node by itself.
 	offence atomic.Pointer[string]
 	// keyring names the keys that the node is known to have. Once the node is listed, rekeying guards it.

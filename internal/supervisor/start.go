@@ -91,7 +91,7 @@ func (s *Supervisor) start(o host.StartOrder) (err error) {
 		return err
 	}
 	defer listener.Close()
-	n := &node{home: s.home(o.Config.Node.Name), exited: make(chan struct{})}
+	n := &node{home: s.home(o.Config.Node.Name), exited: make(chan struct{}), born: time.Now()}
 	o.Config.Node.Addr = net.JoinHostPort(s.config.Ports.Advertise, strconv.Itoa(int(listener.Addr().(*net.TCPAddr).AddrPort().Port())))
 	o.Config.Dir, o.Config.Confined, o.Config.Traced = n.home.data(), o.Confined, s.config.Traced
 	for _, other := range trusted {

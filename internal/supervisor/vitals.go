@@ -76,7 +76,7 @@ func (s *Supervisor) watchProcessors() {
 	var residents []proc.Resident
 	last := s.sampleProcessors(nil)
 	for i := 0; clock.Sleep(s.ctx, clock.System(), processorsEvery) == nil; i++ {
-		if i%residentsEvery == 0 {
+		if i%residentsEvery == 0 || s.awaitsGuest(residents) {
 			residents = proc.Residents(s.config.Dir)
 		}
 		next := s.sampleProcessors(residents)

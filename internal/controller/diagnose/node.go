@@ -68,7 +68,7 @@ func (d *Fleet) state(n *Node) (State, Symptom) {
 		s = d.holderSymptom(n)
 	case !n.Launching:
 		s = d.emptySymptom(n)
-	case n.On.State == Silent:
+	case n.On.State == Silent && !n.On.Allowance.Short:
 		s.Why = "its host fell silent while starting it"
 	}
 	switch {
@@ -133,7 +133,7 @@ func (d *Fleet) holderSymptom(n *Node) Symptom {
 	// It is silent, and saves.
 	case shared, n.Garbled: // Clients may well reach it.
 		return Symptom{}
-	case hostSilent:
+	case hostSilent && !n.On.Allowance.Short: // Otherwise both wait for a core, and a replacement would add to that.
 		return Symptom{outOfReach, cause, silent, timing.CutOff, 0}
 	}
 	return Symptom{outOfReach, cause, silent, timing.Wedged, 0}
@@ -148,7 +148,7 @@ func (d *Fleet) emptySymptom(n *Node) Symptom {
 	// Its supervisor waits for a core too, and another start would make that worse.
 	// Safeguard: no start is thrown away for the silence of a host that is short of cores.
 	case n.On.Allowance.Short && (n.Report == nil && n.On.State == Silent || n.Report != nil && !n.Answers):
-		return Symptom{silent, blame.Blameless, d.fair(n.silentFor(d)), timing.Wedged, 0}
+		return Symptom{silent, blame.Blameless, d.fair(n.silentFor(d)), timing.StarvedSilence, 0}
 	case n.Report == nil && n.On.State == Silent:
 		return Symptom{silent, blame.Blameless, d.Since(n.Born), timing.Dead, 0}
 	// Safeguard: no new node is blamed for a key that the leader cannot get either.
@@ -159,7 +159,7 @@ func (d *Fleet) emptySymptom(n *Node) Symptom {
 		if d.StoreInDoubt {
 			cause = blame.Storeless
 		}
-		return Symptom{"it did not become ready", cause, d.fair(d.StartTime(n.Node)), d.Record.Spec.Rollout.Thresholds.ReadyTimeout + d.Trips(timing.OrderTrips), 0}
+		return Symptom{"it did not become ready", cause, d.fair(d.StartTime(n.Node, n.On.Allowance)), d.Record.Spec.Rollout.Thresholds.ReadyTimeout + d.Trips(timing.OrderTrips), 0}
 	case !n.Answers:
 		return Symptom{silent, blame.Blameless, d.fair(d.Since(n.SilentSince)), timing.Dead, 0}
 	case n.CannotSave:

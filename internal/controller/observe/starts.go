@@ -39,13 +39,37 @@ type Start struct {
 // LacksCore reports whether the start has mostly waited for one.
 func (s Start) LacksCore() bool { return s.Starved >= max(s.Age/2, timing.Starved) }
 
-// Allowance admits a host's starts.
+func (s Start) hasTurn() bool { return s.Age-s.Starved < timing.StartTurn }
+
+// Allowance admits what a host does besides serving: starts, trials, copies and packs.
 type Allowance struct {
 	Cores int
-	// Short says that a start has lately lacked a core.
-	Short bool
-	// Starts are those of every fleet.
+	// Short says that a start has lately lacked a core, and Queueing that requests do.
+	Short, Queueing bool
+	// Starts are those of every fleet. Crowd is the most that there have been at once, since there were none.
 	Starts []Start
+	Crowd  int
+	// Trials has the IDs of the fleets that run sealed processes there.
+	Trials []string
+	// Waited is how long the fleet that asks has needed a repair, or zero if that is not known.
+	Waited time.Duration
+}
+
+// Strained reports whether work that can wait should.
+func (a Allowance) Strained() bool { return a.Short || a.Queueing }
+
+// AdmitsTrial reports whether a fleet may run sealed processes now. A strained host runs one fleet's, and begins none before its repairs.
+func (a Allowance) AdmitsTrial(fleetID string) bool {
+	repairs := slices.ContainsFunc(a.Starts, func(s Start) bool { return s.Rank == ForRepair && s.hasTurn() })
+	return !a.Strained() || slices.Contains(a.Trials, fleetID) || len(a.Trials) == 0 && !repairs
+}
+
+// CopyPace returns the part of some bytes a second at which warm copies may be fetched.
+func (a Allowance) CopyPace(bytes int64) int64 {
+	if a.Strained() {
+		return (bytes + timing.StrainedParts - 1) / timing.StrainedParts
+	}
+	return bytes
 }
 
 // With returns the allowance once one more start has begun.
@@ -55,15 +79,18 @@ func (a Allowance) With(fleetID string, rank Rank) Allowance {
 }
 
 // Admits reports whether a fleet may begin a start now. It waits only for those of its own rank or an earlier one.
+// A repair waits only for those that began since it was needed, so the nodes of one fault take turns, and a later fault does not queue behind them.
 func (a Allowance) Admits(fleetID string, rank Rank) bool {
 	cores := max(a.Cores, timing.FewestStarts)
 	limit, all, byFleet := timing.StartsPerCore*cores, 0, map[string]int{}
 	// Safeguard: fewer starts on a host that is short of cores.
-	if a.Short {
+	if a.Short || a.Queueing && rank == ForLater {
 		limit = cores
 	}
 	for _, s := range a.Starts {
-		if s.Rank <= rank && s.Age-s.Starved < timing.StartTurn {
+		// Safeguard: a repair does not wait for an earlier fault's.
+		earlier := rank == ForRepair && a.Waited > 0 && s.Age > a.Waited+timing.Together
+		if s.Rank <= rank && s.hasTurn() && !earlier {
 			all, byFleet[s.FleetID] = all+1, byFleet[s.FleetID]+1
 		}
 	}
@@ -85,14 +112,34 @@ func (a Allowance) Admits(fleetID string, rank Rank) bool {
 }
 
 // StartTime is how long a node that has yet to report has had for its start. Waiting for a core does not count, up to a bound.
-func (o *Fleet) StartTime(n *Node) time.Duration {
+func (o *Fleet) StartTime(n *Node, on Allowance) time.Duration {
 	age := o.Since(n.Born)
 	// Safeguard: a node that waits for a core is not late.
-	return max(age-n.Starved, age/timing.StartStretch)
+	return max(age-n.Starved, age/time.Duration(timing.StartStretch*max(on.Crowd, 1)))
 }
 
-// noteStarved takes in what hosts say of the nodes that are starting.
+// RepairWaited is how long the first holder to have been lost has been so, or zero if none is.
+func (o *Fleet) RepairWaited() (longest time.Duration) {
+	for _, n := range o.Nodes {
+		silent := n.SilentSince != 0 && o.Since(n.SilentSince) >= timing.NoAnswer
+		if !silent && !n.Gone() || !n.Holds() {
+			continue
+		}
+		for _, since := range [...]time.Duration{n.SilentSince, n.Exited, n.Condemned} {
+			if since != 0 {
+				longest = max(longest, o.Since(since)+1)
+			}
+		}
+	}
+	return longest
+}
+
+// noteStarved takes in what hosts say of the nodes that are starting, and tells their allowances how long the fleet has waited.
 func (o *Fleet) noteStarved() {
+	waited := o.RepairWaited()
+	for i := range o.Hosts {
+		o.Hosts[i].Allowance.Waited = waited
+	}
 	for _, n := range o.Nodes {
 		if n.Report != nil {
 			continue

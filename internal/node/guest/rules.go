@@ -61,7 +61,8 @@ type sighting struct {
 	Starved time.Duration
 }
 
-func (s sighting) isStalled() bool { return s.Held >= stalledAfter }
+// isStalled is false for a guest that is loading. That keeps no event waiting, and another would take as long.
+func (s sighting) isStalled() bool { return s.Ready && s.Held >= stalledAfter }
 
 // laneSighting is what the watchdog sees of a lane.
 type laneSighting struct {
@@ -135,6 +136,7 @@ func judgeLane(l laneSighting) (verdicts []verdict, start bool) {
 			verdicts[i] = killLoading
 		case g.Paused && (g.Held >= hoggedAfter && g.Events == 0 || g.Held >= hogTime+interruptPatience):
 			verdicts[i] = dismiss
+		case !g.Ready && !g.Retired: // No handler waits for a load, so only loadTime bounds it.
 		case !g.Awaited && (g.Own >= hoggedAfter && (g.Bystanders == 0 || g.Resisted > 0) || g.Own >= hogTime):
 			verdicts[i] = g.sparingBystanders(killStray)
 		case g.Own >= hoggedAfter && usable == 0 && l.Wanted && left >= l.Most, g.Own >= hogTime && g.Events > 1:

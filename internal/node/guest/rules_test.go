@@ -131,3 +131,11 @@ func TestWaitsForAProcessorDoNotCountAgainstALoad(t *testing.T) {
 		}
 	}
 }
+
+func TestAGuestThatComputesAsItLoadsIsLeftToItAndGetsNoRival(t *testing.T) {
+	const long = loadTime - time.Second
+	verdicts, start := judgeLane(laneSighting{Guests: []sighting{{Held: long, Own: long, Unused: long}}, Least: 1, Cores: 4, Most: 8, Wanted: true})
+	if verdicts[0] != keep || start {
+		t.Errorf("the verdict is %d, and another is started: %v", verdicts[0], start)
+	}
+}

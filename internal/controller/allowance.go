@@ -51,7 +51,6 @@ func (a *allowance) noteAnswer(watching context.Context, now time.Duration, stat
 
 // noteSilence follows a watch that had no answer.
 func (m *machine) noteSilence(now time.Duration) {
-	// Safeguard: no order to start is cancelled for the silence of a host that is short of cores.
 	if m.allowance.starting != nil && !m.isShort(now) {
 		m.allowance.stopStarting()
 	}
@@ -77,7 +76,7 @@ func (m *machine) isShort(now time.Duration) bool {
 
 func (m *machine) describeAllowance(now time.Duration) observe.Allowance {
 	a := observe.Allowance{
-		Cores: m.cores(), Short: m.isShort(now), Crowd: m.allowance.crowd,
+		Cores: m.cores(), Quota: m.state.Quota, Short: m.isShort(now), Crowd: m.allowance.crowd,
 		Queueing: m.pulses.busy >= timing.Overloaded && m.pulses.waits.Quantile(0.9) > timing.Queued,
 	}
 	var untold time.Duration

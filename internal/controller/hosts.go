@@ -241,6 +241,7 @@ func (h *hostTable) note(ctx context.Context, m *machine, state host.State, err 
 		m.arrived = now
 	}
 	m.allowance.noteAnswer(ctx, now, state)
+	m.pulses.quota = state.Quota
 	before, same, leaves := m.byFleet, up && state.Version == m.state.Version, state.Leaving && !m.state.Leaving
 	if m.heard, h.heard, m.state = now, now, state; same {
 		return nil

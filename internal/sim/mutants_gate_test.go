@@ -23,6 +23,7 @@ func init() {
 		{removal{"one allowance for a host's starts", "all < limit", "all < 99*limit"}, "TestFleetsThatLoseAllTheirNodesComeBackAsFastAsTheProcessorsAllow"},
 		{removal{"fewer starts on a host that is short of cores", "a.Short", "false"}, "TestFleetsThatLoseAllTheirNodesComeBackAsFastAsTheProcessorsAllow"},
 		{removal{"no start is thrown away for the silence of a host that is short of cores", "n.On.Allowance.Short", "false"}, "TestASupervisorThatWaitsForACoreLosesNoStart"},
+		{removal{"a repair does not wait for an earlier fault's", "a.Waited > 0", "a.Waited < 0"}, "TestManyFleetsWhoseRepairsSpinKeepNoLaterRepairWaiting"},
 		{removal{"a node that waits for a core is not late", "age-n.Starved", "age"}, "TestASoundReleaseOnAStarvedHostIsNotLate"},
 		{removal{"stalling the writes that a handoff would chase", "ended != nil", "ended != nil && false"}, "TestAWriteThatAHandoffWouldChaseGoesToTheHeir"},
 	} {

@@ -260,7 +260,7 @@ func (s *Supervisor) Watch(ctx context.Context, o host.WatchOrder) (host.State, 
 
 func (s *Supervisor) state() host.State {
 	state := host.State{
-		Name: s.config.Name, PID: os.Getpid(), Dir: s.OwnDir(), Cores: runtime.NumCPU(), StrictReads: true, CallsRoll: true,
+		Name: s.config.Name, PID: os.Getpid(), Dir: s.OwnDir(), Cores: runtime.NumCPU(), Quota: s.vitals.lastQuota(), StrictReads: true, CallsRoll: true,
 		MaxNodes: s.config.MaxNodes, CannotConfine: s.cannotConfine(), Copies: new(s.copies.Space()), LogNext: map[string]uint64{},
 		Starved: map[string]time.Duration{},
 	}

@@ -29,12 +29,27 @@ type vitals struct {
 
 	mu   sync.Mutex
 	sums host.Vitals
+	// quota is as in host.State.
+	quota float64
 }
 
 func (v *vitals) add(change func(*host.Vitals)) {
 	v.mu.Lock()
 	defer v.mu.Unlock()
 	change(&v.sums)
+}
+
+func (v *vitals) readQuota() {
+	quota := proc.Quota()
+	v.mu.Lock()
+	defer v.mu.Unlock()
+	v.quota = quota
+}
+
+func (v *vitals) lastQuota() float64 {
+	v.mu.Lock()
+	defer v.mu.Unlock()
+	return v.quota
 }
 
 // watchVitals starts all that pulse tells of.
@@ -76,6 +91,9 @@ func (s *Supervisor) watchProcessors() {
 	var residents []proc.Resident
 	last := s.sampleProcessors(nil)
 	for i := 0; clock.Sleep(s.ctx, clock.System(), processorsEvery) == nil; i++ {
+		if i%residentsEvery == 0 {
+			s.vitals.readQuota()
+		}
 		if i%residentsEvery == 0 || s.awaitsGuest(residents) {
 			residents = proc.Residents(s.config.Dir)
 		}

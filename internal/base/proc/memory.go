@@ -63,12 +63,29 @@ var (
 )
 
 type memoryGroup struct {
-	dir string
+	group
 	accounting
 }
 
-// memoryGroups returns this process's control group, and those above it that are in sight. Each may have a limit.
 func memoryGroups(fs procfs.FS) (groups []memoryGroup) {
+	for _, g := range groupsFor(fs, "memory") {
+		files := version2
+		if g.version1 {
+			files = version1
+		}
+		groups = append(groups, memoryGroup{g, files})
+	}
+	return groups
+}
+
+// group is a control group.
+type group struct {
+	dir      string
+	version1 bool
+}
+
+// groupsFor returns this process's group for a controller, and those above it that are in sight. Each may have a limit.
+func groupsFor(fs procfs.FS, controller string) (groups []group) {
 	self, err := fs.Self()
 	if err != nil {
 		return nil
@@ -77,14 +94,13 @@ func memoryGroups(fs procfs.FS) (groups []memoryGroup) {
 	mounts, _ := self.MountInfo()
 	for _, member := range memberships {
 		for _, mount := range mounts {
-			files := version2
-			if _, memory := mount.SuperOptions["memory"]; mount.FSType == "cgroup" && memory && slices.Contains(member.Controllers, "memory") {
-				files = version1
-			} else if mount.FSType != "cgroup2" || member.HierarchyID != 0 {
+			_, controls := mount.SuperOptions[controller]
+			old := mount.FSType == "cgroup" && controls && slices.Contains(member.Controllers, controller)
+			if !old && (mount.FSType != "cgroup2" || member.HierarchyID != 0) {
 				continue
 			}
 			for path, _ := filepath.Rel(mount.Root, member.Path); filepath.IsLocal(path); path = filepath.Dir(path) {
-				if groups = append(groups, memoryGroup{filepath.Join(mount.MountPoint, path), files}); path == "." {
+				if groups = append(groups, group{filepath.Join(mount.MountPoint, path), old}); path == "." {
 					break
 				}
 			}
@@ -94,7 +110,7 @@ func memoryGroups(fs procfs.FS) (groups []memoryGroup) {
 }
 
 // number returns otherwise for a file that is missing, or says "max".
-func (g memoryGroup) number(file string, otherwise int64) int64 {
+func (g group) number(file string, otherwise int64) int64 {
 	text, _ := os.ReadFile(filepath.Join(g.dir, file))
 	if n, err := strconv.ParseInt(strings.TrimSpace(string(text)), 10, 64); err == nil {
 		return n

@@ -67,6 +67,22 @@ func TestMemoryHonoursControlGroups(t *testing.T) {
 	}
 }
 
+func TestTheQuotaIsTheLeastOfAnyGroup(t *testing.T) {
+	const unified = "1 0 0:1 / ROOT/cg rw - cgroup2 cgroup2 rw\n"
+	for want, files := range map[float64]map[string]string{
+		0:   {"proc/42/cgroup": "0::/a\n", "proc/42/mountinfo": unified, "cg/a/cpu.max": "max 100000\n"},
+		0.5: {"proc/42/cgroup": "0::/a/b\n", "proc/42/mountinfo": unified, "cg/a/b/cpu.max": "300000 100000\n", "cg/a/cpu.max": "50000 100000\n"},
+		1.5: {
+			"proc/42/cgroup": "3:cpu,cpuacct:/x\n0::/\n", "proc/42/mountinfo": unified + "2 0 0:2 / ROOT/cpu rw - cgroup cgroup rw,cpu,cpuacct\n",
+			"cpu/x/cpu.cfs_quota_us": "150000\n", "cpu/x/cpu.cfs_period_us": "100000\n", "cpu/cpu.cfs_quota_us": "-1\n", "cpu/cpu.cfs_period_us": "100000\n",
+		},
+	} {
+		if got := quotaAt(fakeProc(t, files)); got != want {
+			t.Errorf("got %v, want %v", got, want)
+		}
+	}
+}
+
 func TestMemoryKillsAreThoseOfTheNearestGroupThatCountsThem(t *testing.T) {
 	const unified = "1 0 0:1 / ROOT/cg rw - cgroup2 cgroup2 rw\n"
 	for want, files := range map[int64]map[string]string{

@@ -12,7 +12,7 @@ func mostNodes(hosts []observe.Host, samples []Sample) int {
 	for _, h := range hosts {
 		// Safeguard: no growth onto hosts that are full.
 		if !h.Drained && h.Silent == 0 && h.Busy < timing.Overloaded {
-			idle += (1 - h.Busy) * float64(max(h.Cores, 1))
+			idle += (1 - h.Busy) * observe.Capacity(h.Cores, h.Allowance.Quota)
 		}
 	}
 	for _, s := range usable(samples, 0) {

@@ -62,6 +62,7 @@ func TestAFleetGrowsOnlyOntoIdleCores(t *testing.T) {
 	}{
 		"all are full":       {full, busy(9), 3},
 		"one is idle":        {idle, busy(9), 5},
+		"but for its quota":  {observe.Host{Cores: 32, Allowance: observe.Allowance{Quota: 2}}, busy(9), 5},
 		"but it is drained":  {observe.Host{Cores: 2, Drained: true}, busy(9), 3},
 		"but it is silent":   {observe.Host{Cores: 2, Silent: time.Second}, busy(9), 3},
 		"cells need no core": {full, demand{rate: 9 * nodeRate, cpuShare: 1, cells: 450_000}, 5},

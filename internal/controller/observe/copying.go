@@ -10,7 +10,8 @@ import (
 func (o *Fleet) CopyingHosts() (names []string) {
 	for _, n := range o.Nodes {
 		// No report shows a recovery's pace. One that fails for long goes to another host.
-		if n.recoveries > 0 && !o.Confined {
+		// One that an earlier leader ordered, or that has run out of time, goes on as an abandoned order.
+		if (n.recoveries > 0 || n.Said().Storage.Abandoned > 0 && !n.Gone()) && !o.Confined {
 			names = append(names, n.Host)
 		}
 		prepares := n.Orders[action.Prepare].UnderWay

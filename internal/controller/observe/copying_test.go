@@ -22,3 +22,12 @@ func TestARecoveryExcusesItsTakersHostWhileItLasts(t *testing.T) {
 		t.Errorf("after it, %v are excused", o.CopyingHosts())
 	}
 }
+
+func TestARecoveryThatAnEarlierLeaderOrderedExcusesItsTakersHost(t *testing.T) {
+	o := newFleet()
+	taker := o.list("taker", 1, host.Process{})
+	taker.Host, taker.Report = "busy", &control.Report{Storage: control.Storage{Abandoned: 1}}
+	if got := o.CopyingHosts(); !slices.Equal(got, []string{"busy"}) {
+		t.Errorf("%v are excused", got)
+	}
+}

@@ -1,6 +1,7 @@
 package observe
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -44,6 +45,8 @@ func (s Start) hasTurn() bool { return s.Age-s.Starved < timing.StartTurn }
 // Allowance admits what a host does besides serving: starts, trials, copies and packs.
 type Allowance struct {
 	Cores int
+	// Quota is as in host.State.
+	Quota float64
 	// Short says that a start has lately lacked a core, and Queueing that requests do.
 	Short, Queueing bool
 	// Starts are those of every fleet. Crowd is the most that there have been at once, since there were none.
@@ -53,6 +56,12 @@ type Allowance struct {
 	Trials []string
 	// Waited is how long the fleet that asks has needed a repair, or zero if that is not known.
 	Waited time.Duration
+}
+
+// Capacity returns how many cores' time a host may use.
+func Capacity(cores int, quota float64) float64 {
+	all := float64(max(cores, 1))
+	return min(all, cmp.Or(quota, all))
 }
 
 // Strained reports whether work that can wait should.

@@ -39,3 +39,27 @@ func TestAHostAdmitsStartsByRank(t *testing.T) {
 		}
 	}
 }
+
+func TestAStrainedHostKeepsItsAllowanceForRepairs(t *testing.T) {
+	mine := slices.Repeat([]Start{{FleetID: "mine", Rank: ForLater}}, 8)
+	if idle := (Allowance{Cores: 4, Starts: mine}); !idle.Admits("mine", ForLater) || idle.CopyPace(800) != 800 {
+		t.Error("a host with idle cores holds up a ninth successor, or a copy")
+	}
+	if a := (Allowance{Cores: 4, Queueing: true, Starts: mine}); a.Admits("mine", ForLater) || !a.Admits("mine", ForRepair) || a.CopyPace(800) != 100 {
+		t.Error("a host whose requests queue does not keep its cores for them and for repairs")
+	}
+	for name, c := range map[string]struct {
+		Allowance
+		want bool
+	}{
+		"an idle host with other work": {Allowance{Trials: []string{"a", "b"}, Starts: []Start{{}}}, true},
+		"a queue":                      {Allowance{Queueing: true}, true},
+		"a queue and another's trial":  {Allowance{Queueing: true, Trials: []string{"a"}}, false},
+		"a queue and its own trial":    {Allowance{Queueing: true, Trials: []string{"a", "mine"}}, true},
+		"a repair that lacks a core":   {Allowance{Short: true, Starts: []Start{{}}}, false},
+	} {
+		if got := c.AdmitsTrial("mine"); got != c.want {
+			t.Errorf("with %s, a trial is admitted: %v", name, got)
+		}
+	}
+}

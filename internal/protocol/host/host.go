@@ -102,6 +102,8 @@ type State struct {
 	PID     int    `json:"pid"`
 	Dir     string `json:"dir"`
 	Cores   int    `json:"cores"`
+	// Quota, unless zero, is how many cores' time a control group allows the host. It changes without Version.
+	Quota float64 `json:"quota,omitempty"`
 	// MemoryBytes is the memory that nodes may use in all, and MemoryFree what is not in use.
 	MemoryBytes int64 `json:"memoryBytes"`
 	MemoryFree  int64 `json:"memoryFree"`

@@ -40,8 +40,6 @@ type SealOrder struct {
 	// its port. The process itself gets only the fleet's names, Depth, FixedTimes, Node and Limits.
 	Config launch.Config     `json:"config"`
 	Env    map[string]string `json:"env,omitempty"`
-	// KeepPriority runs it at the priority of a node, and not below.
-	KeepPriority bool `json:"keepPriority,omitempty"`
 	// End ends the process now, and starts none.
 	End bool `json:"end,omitempty"`
 }

@@ -11,7 +11,7 @@ func (o *Fleet) CopyingHosts() (names []string) {
 	for _, n := range o.Nodes {
 		// No report shows a recovery's pace. One that fails for long goes to another host.
 		// One that an earlier leader ordered, or that has run out of time, goes on as an abandoned order.
-		if (n.recoveries > 0 || n.Said().Storage.Abandoned > 0 && !n.Gone()) && !o.Confined {
+		if (n.recoveries > 0 || n.Said().Storage.Abandoned > 0 && !n.Holds() && !n.Gone()) && !o.Confined {
 			names = append(names, n.Host)
 		}
 		prepares := n.Orders[action.Prepare].UnderWay

@@ -89,15 +89,13 @@ func (o *Fleet) Asking(n *Node, head control.Order) control.ReportOrder {
 		order.Successor, n.hint = n.hint, nil
 	}
 	order.LiveTaskNodes, order.RetryFailedFor = o.runningTasks(n.Said().TaskNodes), o.mayMendWork()
-	order.FeedURL, order.ReliefExpected = new(o.Record.FeedURL()), o.expectsRelief(n)
+	order.FeedURL = new(o.Record.FeedURL())
+	if at, found := slices.BinarySearchFunc(o.Hosts, n.Host, func(h Host, name string) int { return cmp.Compare(h.Name, name) }); found {
+		order.ReliefExpected, order.HostQueues = o.Hosts[at].Slow.ReliefExpected, o.Hosts[at].Allowance.Queueing
+	}
 	o.askEvidence(n, &order)
 	n.SilentSince = cmp.Or(n.SilentSince, o.Now)
 	return order
-}
-
-func (o *Fleet) expectsRelief(n *Node) bool {
-	at, found := slices.BinarySearchFunc(o.Hosts, n.Host, func(h Host, name string) int { return cmp.Compare(h.Name, name) })
-	return found && o.Hosts[at].Slow.ReliefExpected
 }
 
 // Answered takes in the outcome of Asking. It reports whether the report is good, and whether a plan

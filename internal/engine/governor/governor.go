@@ -5,7 +5,7 @@
 //	what appends leave    packs, swaps, copies, sweeps  appends that are late, and throttling (upkeep)
 //	the store's bytes     copies of packs               the node's share of the fleet's budget
 //	the processor         streams to peers              an assured rate, and then the time that requests leave (leftover)
-//	processor and disk    checkpoints and compactions   a rest for each byte
+//	processor and disk    checkpoints and compactions   a rest for each byte, and requests that queue on the host
 //
 // The log's appends never wait for it.
 package governor
@@ -25,6 +25,9 @@ const ChunkBytes, MostCopies = 256 << 10, 32
 
 // FloodLasts is how long a flood of writes is taken to go on after its last sign.
 const FloodLasts = 5 * time.Second
+
+// queueLasts is how long the leader's word holds that requests queue on the host. It spans several reports.
+const queueLasts = 3 * time.Second
 
 // firstBudget holds until a controller gives the node its share.
 const firstBudget = 64 << 20
@@ -50,7 +53,8 @@ type Governor struct {
 	peerFactor atomic.Int64
 	processor  leftover
 	upkeepPace time.Duration
-	floodUntil atomic.Int64 // on the clock
+	// These are on the clock.
+	floodUntil, queueUntil atomic.Int64
 }
 
 // New returns a governor that has had no order.
@@ -64,6 +68,9 @@ func New(c clock.Clock, l Limits) *Governor {
 
 // Obey takes the node's shares from an order, if that has any.
 func (g *Governor) Obey(o control.Order) {
+	if o.HostQueues {
+		g.queueUntil.Store(int64(g.clock.Now() + queueLasts))
+	}
 	g.bytes.Set(o.BytesPerSecond)
 	if o.BytesPerSecond > 0 {
 		g.peerFactor.Store(int64(o.PeerFactor))
@@ -101,8 +108,11 @@ func (g *Governor) Strained() bool { return g.upkeep.strained() }
 // Yields reports whether work that can wait should, for the appends' sake. It never holds for long at a stretch.
 func (g *Governor) Yields() bool { return g.clock.Now()%openEvery >= openTime && g.Strained() }
 
-// Crowded reports whether many nodes need the store, or the appends do, so that work which can wait should.
-func (g *Governor) Crowded() bool { return g.requests.crowded() || g.Yields() }
+// Crowded reports whether many nodes need the store, or the appends do, or requests need the host's cores, so that work which can wait should.
+func (g *Governor) Crowded() bool {
+	now := g.clock.Now()
+	return g.requests.crowded() || g.Yields() || now%openEvery >= openTime && now < time.Duration(g.queueUntil.Load())
+}
 
 // Copies returns how many packs may be copied at once now.
 func (g *Governor) Copies() int {

@@ -63,6 +63,8 @@ type Order struct {
 	// StoreRequests goes with it too. Unless zero, several nodes are taking over cells: each may have
 	// so many requests under way for that, and every node puts off compaction.
 	StoreRequests int `json:"storeRequests,omitempty"`
+	// HostQueues says that requests wait for a core on the node's host, so the node puts off compaction for a while.
+	HostQueues bool `json:"hostQueues,omitempty"`
 	// History, unless nil, is the fleet's from now on. Until a node has heard it, nothing expires there.
 	History *time.Duration `json:"history,omitempty"`
 	// Clock is the cluster's time when the order was made.

@@ -3,6 +3,7 @@ package controller
 import (
 	"cmp"
 	"context"
+	"math"
 	"time"
 
 	"sluice.dev/sluice/internal/controller/action"
@@ -26,7 +27,7 @@ type allowance struct {
 	stopStarting context.CancelFunc
 }
 
-// start is a node that was sent for.
+// start is a node that was sent for. Its turn runs from at.
 type start struct {
 	fleetID          string
 	rank             observe.Rank
@@ -49,6 +50,13 @@ func (a *allowance) noteAnswer(watching context.Context, now time.Duration, stat
 	}
 }
 
+// noteListed begins a start's turn anew, since only now can its host measure its waits.
+func (a *allowance) noteListed(node string, now time.Duration) {
+	if s := a.starts[node]; s != nil && !s.listed {
+		s.listed, s.at = true, now
+	}
+}
+
 // noteSilence follows a watch that had no answer.
 func (m *machine) noteSilence(now time.Duration) {
 	if m.allowance.starting != nil && !m.isShort(now) {
@@ -56,12 +64,12 @@ func (m *machine) noteSilence(now time.Duration) {
 	}
 }
 
-// cores goes by the vitals too, since a quota shows only there.
+// cores rounds a quota up. A supervisor of protocol 6 shows one only in its vitals.
 func (m *machine) cores() int {
-	return min(m.state.Cores, cmp.Or(m.pulses.vitals.Cores, m.state.Cores))
+	return int(math.Ceil(host.Capacity(min(m.state.Cores, cmp.Or(m.pulses.vitals.Cores, m.state.Cores)), m.state.Quota)))
 }
 
-// isShort goes by the host's last answer, since a supervisor that waits for a core says nothing.
+// isShort goes by the last answer of a host that is starting repairs, since a supervisor that waits for a core says nothing.
 // That may come before it has measured any wait, so it is also short if it falls silent under more repairs than it has cores.
 func (m *machine) isShort(now time.Duration) bool {
 	repairs := 0
@@ -70,8 +78,9 @@ func (m *machine) isShort(now time.Duration) bool {
 			repairs++
 		}
 	}
-	buried := now-m.heard >= timing.HostWait+timing.SlowAnswer && repairs > max(m.cores(), timing.FewestStarts)
-	return (m.heard < m.allowance.shortUntil || buried) && now-m.heard < timing.StarvedSilence
+	silence := now - m.heard
+	buried := silence >= timing.HostWait+timing.SlowAnswer && repairs > max(m.cores(), timing.FewestStarts)
+	return now < m.allowance.shortUntil || repairs > 0 && (m.heard < m.allowance.shortUntil || buried) && silence < timing.StarvedSilence
 }
 
 func (m *machine) describeAllowance(now time.Duration) observe.Allowance {
@@ -79,12 +88,15 @@ func (m *machine) describeAllowance(now time.Duration) observe.Allowance {
 		Cores: m.cores(), Quota: m.state.Quota, Short: m.isShort(now), Crowd: m.allowance.crowd,
 		Queueing: m.pulses.busy >= timing.Overloaded && m.pulses.waits.Quantile(0.9) > timing.Queued,
 	}
-	var untold time.Duration
-	if a.Short { // Its starts are taken to have waited since it last said.
-		untold = now - m.heard
-	}
 	for name, s := range m.allowance.starts {
-		a.Starts = append(a.Starts, s.describe(now, m.state.Starved[name]+untold))
+		starved := m.state.Starved[name]
+		switch { // What a host that is short of cores has not told is taken for a wait.
+		case a.Short && !s.listed:
+			starved = now - s.at
+		case a.Short:
+			starved += now - m.heard
+		}
+		a.Starts = append(a.Starts, s.describe(now, starved))
 	}
 	for id := range m.allowance.trials {
 		a.Trials = append(a.Trials, id)

@@ -241,16 +241,14 @@ func (h *hostTable) note(ctx context.Context, m *machine, state host.State, err 
 		m.arrived = now
 	}
 	m.allowance.noteAnswer(ctx, now, state)
-	m.pulses.quota = state.Quota
 	before, same, leaves := m.byFleet, up && state.Version == m.state.Version, state.Leaving && !m.state.Leaving
 	if m.heard, h.heard, m.state = now, now, state; same {
 		return nil
 	}
 	m.byFleet, m.nodes, m.trusted = map[string][]host.Process{}, 0, 0
 	for _, p := range state.Processes {
-		if m.byFleet[p.FleetID] = append(m.byFleet[p.FleetID], p); m.allowance.starts[p.Node.Name] != nil {
-			m.allowance.starts[p.Node.Name].listed = true
-		}
+		m.byFleet[p.FleetID] = append(m.byFleet[p.FleetID], p)
+		m.allowance.noteListed(p.Node.Name, now)
 		if !p.Exited {
 			if m.nodes++; !strings.Contains(p.Fleet, ".") {
 				m.trusted++

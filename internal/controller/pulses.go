@@ -25,8 +25,6 @@ type pulses struct {
 	vitals, counted host.Vitals
 	// busy is the share of its processor time that was in use when that was last sampled.
 	busy float64
-	// quota is as in host.State.
-	quota float64
 	// copyingUntil is when the last sign that its nodes copy files will be outdated.
 	copyingUntil time.Duration
 	// rest is the time between two pulses.
@@ -43,7 +41,7 @@ func (p *pulses) endRound(now time.Duration) slowhost.Reading {
 	}
 	r.Vitals = p.vitals.Since(p.counted)
 	if v := r.Vitals; v.Sampled > 0 {
-		p.busy = (v.Own.Seconds()/observe.Capacity(v.Cores, p.quota) + v.Taken.Seconds()) / v.Sampled.Seconds()
+		p.busy = (v.Own.Seconds()/r.Capacity() + v.Taken.Seconds()) / v.Sampled.Seconds()
 	}
 	p.round, p.counted = slowhost.Reading{}, p.vitals
 	return r

@@ -70,6 +70,7 @@ func (h *hostTable) judgeRound(harms map[string]slowhost.Harm, gains map[string]
 	now, before := h.term.now(), h.judge
 	readings = make([]slowhost.Reading, len(h.sorted))
 	for i, m := range h.sorted {
+		m.pulses.round.Quota = m.state.Quota
 		readings[i] = m.pulses.endRound(now)
 		readings[i].Name, readings[i].Drained, readings[i].Harm = m.Name, h.drained(m), harms[m.Name]
 		readings[i].Gain, readings[i].Copying = gains[m.Name], now < m.pulses.copyingUntil

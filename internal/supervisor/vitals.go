@@ -89,6 +89,7 @@ type processorSample struct {
 
 func (s *Supervisor) watchProcessors() {
 	var residents []proc.Resident
+	s.vitals.readQuota()
 	last := s.sampleProcessors(nil)
 	for i := 0; clock.Sleep(s.ctx, clock.System(), processorsEvery) == nil; i++ {
 		if i%residentsEvery == 0 {

@@ -4,6 +4,7 @@ import (
 	"sluice.dev/sluice/internal/controller/observe"
 	"sluice.dev/sluice/internal/controller/timing"
 	"sluice.dev/sluice/internal/protocol/fleet"
+	"sluice.dev/sluice/internal/protocol/host"
 )
 
 // mostNodes returns the size for which the hosts have cores, if a new node uses as many as the present ones do. It is zero if nothing bounds that.
@@ -12,7 +13,7 @@ func mostNodes(hosts []observe.Host, samples []Sample) int {
 	for _, h := range hosts {
 		// Safeguard: no growth onto hosts that are full.
 		if !h.Drained && h.Silent == 0 && h.Busy < timing.Overloaded {
-			idle += (1 - h.Busy) * observe.Capacity(h.Cores, h.Allowance.Quota)
+			idle += (1 - h.Busy) * host.Capacity(h.Cores, h.Allowance.Quota)
 		}
 	}
 	for _, s := range usable(samples, 0) {

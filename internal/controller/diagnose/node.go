@@ -133,7 +133,7 @@ func (d *Fleet) holderSymptom(n *Node) Symptom {
 	// It is silent, and saves.
 	case shared, n.Garbled: // Clients may well reach it.
 		return Symptom{}
-	case hostSilent && !n.On.Allowance.Short: // Otherwise both wait for a core, and a replacement would add to that.
+	case hostSilent:
 		return Symptom{outOfReach, cause, silent, timing.CutOff, 0}
 	}
 	return Symptom{outOfReach, cause, silent, timing.Wedged, 0}

@@ -1,7 +1,6 @@
 package observe
 
 import (
-	"cmp"
 	"slices"
 	"time"
 
@@ -56,12 +55,6 @@ type Allowance struct {
 	Trials []string
 	// Waited is how long the fleet that asks has needed a repair, or zero if that is not known.
 	Waited time.Duration
-}
-
-// Capacity returns how many cores' time a host may use.
-func Capacity(cores int, quota float64) float64 {
-	all := float64(max(cores, 1))
-	return min(all, cmp.Or(quota, all))
 }
 
 // Strained reports whether work that can wait should.

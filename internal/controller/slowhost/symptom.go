@@ -26,8 +26,10 @@ type Reading struct {
 	Overslept time.Duration
 	// Vitals cover the time since the round before.
 	Vitals host.Vitals
-	Harm   Harm
-	Gain   Gain
+	// Quota is as in host.State.
+	Quota float64
+	Harm  Harm
+	Gain  Gain
 	// Copying says that its nodes are fetching or sending cells' files at BriskCopy or more.
 	Copying bool
 	// loadCounts says that its own load is no excuse.
@@ -43,11 +45,14 @@ func (r *Reading) Timed(took time.Duration) {
 
 func (r *Reading) heard() bool { return r.Worst > 0 }
 
+// Capacity is how many cores' time the host may use.
+func (r *Reading) Capacity() float64 { return host.Capacity(r.Vitals.Cores, r.Quota) }
+
 // ownCores is how many cores the host's own work has used.
 func (r *Reading) ownCores() float64 { return share(r.Vitals.Own, r.Vitals.Sampled) }
 
 // loaded reports whether the host's own work is enough to explain a delay. Its cells would take that with them.
-func (r *Reading) loaded() bool { return 2*r.ownCores() > float64(r.Vitals.Cores) }
+func (r *Reading) loaded() bool { return 2*r.ownCores() > r.Capacity() }
 
 // BriskCopy is the bytes a second from which a copy may explain a host's delays. A link or a disk that is failing carries less.
 const BriskCopy = 1 << 20

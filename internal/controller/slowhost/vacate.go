@@ -127,7 +127,7 @@ func (r *record) inherits(other *record, now time.Duration) bool {
 func (r *record) fitsOn(others []*record) bool {
 	var used, cores float64
 	for _, other := range others {
-		used, cores = used+other.reading.ownCores(), cores+float64(other.reading.Vitals.Cores)
+		used, cores = used+other.reading.ownCores(), cores+other.reading.Capacity()
 	}
 	return used+max(r.reading.ownCores(), used/float64(len(others))) <= mostBusy*cores
 }

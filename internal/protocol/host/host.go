@@ -3,6 +3,7 @@
 package host
 
 import (
+	"cmp"
 	"context"
 	"time"
 
@@ -126,6 +127,12 @@ type State struct {
 	LogNext map[string]uint64 `json:"logNext,omitempty"`
 	// Starved has, by a node's name, how long it has waited for a core early in its life. It changes without Version, and a host of protocol 6 never tells.
 	Starved map[string]time.Duration `json:"starved,omitempty"`
+}
+
+// Capacity returns how many cores' time a host may use, given a Quota as in State.
+func Capacity(cores int, quota float64) float64 {
+	all := float64(max(cores, 1))
+	return min(all, cmp.Or(quota, all))
 }
 
 // Process is a node on a host.

@@ -28,7 +28,7 @@ func CleanUp(f *diagnose.Fleet, uses Uses) (actions []action.Action) {
 		if n.Holds() && !n.Unanswered {
 			continue
 		}
-		wanted := uses.Unsettled || uses.Wanted(n)
+		wanted := uses.Unsettled || uses.Wanted(n) || standsBy(f, n)
 		needless := !wanted && n.Idle() && n.Finishing == 0
 		// An emptied node stays while its successor may be copying from it.
 		copied := uses.Restored || n.Changed == 0
@@ -47,6 +47,12 @@ func CleanUp(f *diagnose.Fleet, uses Uses) (actions []action.Action) {
 		}
 	}
 	return actions
+}
+
+// standsBy reports whether a node was started to replace a holder whose host is short of cores. That holder falls silent again and again, and each time would start another.
+func standsBy(f *diagnose.Fleet, n *node) bool {
+	source := f.Node(n.For)
+	return !n.Planned && source != nil && source.Holds() && source.On.Allowance.Short && !n.Moved()
 }
 
 // onlyHasTasks reports whether a node that has not been retired is lost, after it has said that it has tasks and no cells.

@@ -2,6 +2,7 @@
 
 An independent tester (a model) tried the mends of [extra calls](extra-calls.md), [starts](one-allowance-for-starts.md), [growth](growth-needs-cores-and-load.md) and [slow hosts](a-move-must-promise-a-gain.md).
 Each figure is one run of real processes on a busy machine, so only outcomes and counts mean much.
+SERVE80, SERVE81 and SERVE83 are [followed up here](storms-on-starved-hosts.md).
 
 ## The bug
 

@@ -1,5 +1,7 @@
 # One allowance for a host's starts
 
+The rule [has since been mended, and covers more](storms-on-starved-hosts.md).
+
 ## Problem
 
 Three hosts of half a core restarted under 45 fleets, whose app computes for a second as it starts. Two minutes later 36 to 45 fleets were still down, after 301 to 423 starts, in three runs of three.

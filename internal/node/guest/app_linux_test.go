@@ -13,6 +13,7 @@ import (
 	. "sluice.dev/sluice/internal/node/nodetest"
 	"sluice.dev/sluice/internal/protocol/launch"
 	"sluice.dev/sluice/internal/protocol/link"
+	"sluice.dev/sluice/internal/testkit"
 	"sluice.dev/sluice/internal/testkit/tsapp"
 )
 
@@ -177,6 +178,19 @@ func TestAnAppThatCannotLoadSaysWhy(t *testing.T) {
 				t.Errorf("%s: got %v, want %q", source, err, want)
 			}
 		}
+	})
+}
+
+func TestAnAppMayComputeForSecondsAsItLoads(t *testing.T) {
+	testkit.Slow(t)
+	onEachNodeJS(t, func(t *testing.T, nodeJS tsapp.NodeJS) {
+		dir := tsapp.New(t)
+		tsapp.Write(dir, "src/index.ts", `
+			for (let used = process.cpuUsage(); used.user + used.system < 3e6; used = process.cpuUsage());
+			export default { fetch: () => new Response("loaded") };`)
+		r := emptyRig(t)
+		r.serving(Must(start(t, nodeJS, dir, r.Limits, &r.output)))
+		r.Expect(r.call("a", "", ""), "200 loaded")
 	})
 }
 

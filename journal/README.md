@@ -99,7 +99,8 @@ when it was written. [The manual](../README.md#documentation) describes the prod
 | [A rollout traces itself](rollout-trace.md) |  |
 | [A rollout on a busy machine](busy-machine.md) |  |
 | [Fleets take turns to start nodes](turns-to-start.md) |  |
-| [One allowance for a host's starts](one-allowance-for-starts.md) |  |
+| [One allowance for a host's starts](one-allowance-for-starts.md) | [storms-on-starved-hosts](storms-on-starved-hosts.md) |
+| [What a starved host still threw away](storms-on-starved-hosts.md) |  |
 | [One starved process of the store](a-starved-store-process.md) | [extra-calls](extra-calls.md) |
 | [A default step that widens](a-default-step-that-widens.md) |  |
 | [Copies that wait while the byte budget changes](a-change-of-budget.md) |  |

@@ -81,5 +81,6 @@ Each timeout, retry and fall-back of the controller's hosts, orders and repairs,
 | Watches, reports, roll calls and pulses | One is under way at a time, and a failure backs off. |
 | A program's download | It is shared by all who ask, goes on when they leave, and is given up only if nothing comes. |
 | Warm copies | They back off up to 30 minutes. |
+| A recovery that needs over 15 s | It [moves to another host](bug-recovery-sticks-to-one-host.md) and begins again, with twice the patience. On links of 16 Mbit/s, with a change of leader, 90 MB took 86 s and five orders, where the bytes need 45. No report shows its pace. Left. |
 | A rollback's trial, and the 10 s for `node --version` | Timed by the clock. The first fails once and is not repeated. The second would need a host with next to no processor. Left. |
 | A replacement that is 1.5 s late, while the lost node has peers | The peers take the cells, and the start is thrown away. That costs one start, and serves users sooner. Left. |

@@ -52,18 +52,23 @@ func TestMeasureSteps(t *testing.T) {
 	for _, row := range []struct {
 		name, rollout string
 		latency       func(*rand.Rand) time.Duration
-		distance      time.Duration
+		trouble       func(*testbed)
 	}{
-		{"plain", "watch: 0s", fastStore, 0},
-		{"default", "", fastStore, 0},
-		{"far", "watch: 0s", fastStore, 80 * time.Millisecond},
-		{"auto", "watch: 0s, step: auto", fastStore, 0},
-		{"slow", "watch: 0s", slowStore, 0},
+		{"plain", "watch: 0s", fastStore, nil},
+		{"narrow", "watch: 0s, step: 0.5%", fastStore, nil},
+		{"default", "", fastStore, nil},
+		{"far", "watch: 0s", fastStore, func(b *testbed) { b.distance("h0", 80*time.Millisecond) }},
+		{"slow", "watch: 0s", slowStore, nil},
+		{"contended", "", fastStore, func(b *testbed) { b.contend("h3") }},
+		{"crawling", "step: 0.5%", fastStore, func(b *testbed) { b.contend("h3") }},
 	} {
 		t.Run(row.name, func(t *testing.T) {
 			quietScenario(t, *stepNodes/9, func(b *testbed) {
 				b.fullSize(*stepNodes, row.rollout, row.latency)
-				b.distance("h0", row.distance)
+				if row.trouble != nil {
+					row.trouble(b)
+				}
+				widths := b.widths()
 				var reports, bytes int
 				b.set(func() {
 					b.overhear = func(order control.ReportOrder, report control.Report) {
@@ -79,6 +84,11 @@ func TestMeasureSteps(t *testing.T) {
 					t.Logf("%s: %s\n%s\n%s\n%d reports, %.1f MB with their questions",
 						trace.Took().Round(time.Millisecond), trace.Phases, trace.MeanStep(), trace.Slowest[0], reports, float64(bytes)/1e6)
 				})
+				t.Log("steps of", widths())
+				b.Run(time.Second)
+				b.rollBack()
+				b.awaitEnd(10 * time.Minute)
+				t.Logf("back in %s: %s\nsteps of %v", b.trace().Took().Round(time.Millisecond), b.trace().Phases, widths())
 			})
 		})
 	}

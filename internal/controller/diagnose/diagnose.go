@@ -27,9 +27,10 @@ type Fleet struct {
 	Arriving int
 	// InService counts the hosts that are not drained, and Absent those of them that are silent.
 	InService, Absent int
-	// LeavesFlood says that a rollback is taking cells from a release which cannot keep up with saving. That
+	// LeavesLag says that a rollback is taking cells from a release which cannot keep up with saving. That
 	// may well be the release's own doing, and then it slows every node's saves until its last cell has left.
-	LeavesFlood bool
+	// LeavesFlood says that it is: the release writes more than its nodes can save.
+	LeavesLag, LeavesFlood bool
 	// Unsaved says that some holder cannot save, or was given up for that and has yet to be recovered.
 	// StoreInDoubt says that nodes on most hosts have lately had that trouble too, so that a new one is likely to.
 	Unsaved, StoreInDoubt bool
@@ -96,7 +97,7 @@ func Of(o *observe.Fleet, widespread time.Duration) *Fleet {
 	}
 	d.Unsaved = d.Holders.Any((*Node).Storeless)
 	d.StoreInDoubt = d.Unsaved && d.mostHostsStoreless()
-	d.LeavesFlood = d.Newest.RollbackTo != 0 && d.Holders.Any(d.floods)
+	d.LeavesLag, d.LeavesFlood = d.leaves(o.Lagged), d.leaves(o.Flooded)
 	for _, n := range d.Nodes {
 		n.namedForTasks = n.Report == nil && !n.Launching && d.Holders.Any(func(h *Node) bool { return slices.Contains(h.Said().TaskNodes, n.Name) })
 		n.State, n.Symptom = d.state(n)
@@ -144,9 +145,11 @@ func (d *Fleet) widespread() time.Duration {
 	return d.Now
 }
 
-// floods reports whether a holder's cells must move to reach the newest release, and its own has lately been behind with saving.
+// leaves reports whether a rollback has cells to move from a release that has lately had some trouble with saving.
 // In a flood each node's lag comes and goes, as it refuses writes and takes them again.
-func (d *Fleet) floods(n *Node) bool {
-	lagged := d.Lagged[n.Release]
-	return lagged != 0 && d.Since(lagged) < timing.Lately && !d.IsNew(n) && !d.Record.Renumbers(n.Release, d.Newest) && d.replacing
+func (d *Fleet) leaves(troubled map[int]time.Duration) bool {
+	return d.Newest.RollbackTo != 0 && d.replacing && d.Holders.Any(func(n *Node) bool {
+		at := troubled[n.Release]
+		return at != 0 && d.Since(at) < timing.Lately && !d.IsNew(n) && !d.Record.Renumbers(n.Release, d.Newest)
+	})
 }

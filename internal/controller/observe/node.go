@@ -106,6 +106,8 @@ type Node struct {
 	successor, foretold *Node
 	// copiesFrom is the host of the node whose files it was last told to copy.
 	copiesFrom string
+	// giving says that it has been told to hand ranges over, and has yet to say how long that took.
+	giving bool
 	// recoveries counts those under way in which it takes ranges.
 	recoveries int
 	// hint goes with its next question.

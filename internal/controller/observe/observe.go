@@ -89,6 +89,7 @@ type Fleet struct {
 	Moving  int
 	Settled time.Duration
 	Barrier uint64
+	Step    Step
 	// Disturbed is Settled without the steps that only rebalance.
 	Disturbed time.Duration
 	// Orders covers the actions that concern no node. Trouble is the last failure of any action.
@@ -100,8 +101,9 @@ type Fleet struct {
 	Tallies map[int]judge.Tally
 	Ready   map[int]time.Duration
 	// Lagged has when a node that serves each release's cells last said that it was far behind with saving.
-	Lagged map[int]time.Duration
-	Losses blame.Record
+	// Flooded is the same, if the cause was that too much was written to it.
+	Lagged, Flooded map[int]time.Duration
+	Losses          blame.Record
 	// These concern the newest release. Rehearsed keeps each holder's last findings, since its reports stop giving them.
 	Trial     *judge.Trial
 	Checks    Checks
@@ -135,8 +137,6 @@ type Fleet struct {
 	unheard map[*Node]bool
 	// gathering is when they were first asked, if that was since the last Survey.
 	gathering time.Duration
-	// stepBegan is when a handoff last began while no ranges were moving.
-	stepBegan time.Duration
 	news      News
 }
 
@@ -154,6 +154,7 @@ type News struct {
 func New(f fleet.Fleet, policy Policy, now time.Duration) *Fleet {
 	o := &Fleet{
 		Policy: policy, Record: f, Settled: now, Disturbed: now, Tallies: map[int]judge.Tally{}, Ready: map[int]time.Duration{}, Lagged: map[int]time.Duration{},
+		Flooded:   map[int]time.Duration{},
 		Rehearsed: map[string]*control.Rehearsal{}, ledger: newLedger(f.Depth), unheard: map[*Node]bool{}, givenUp: map[string]givenUp{}, Mask: strings.Clone,
 		readyOn: map[int]map[string]time.Duration{},
 	}
@@ -211,6 +212,7 @@ func (o *Fleet) Recorded(after fleet.Fleet) {
 		maps.DeleteFunc(o.Ready, func(release int, _ time.Duration) bool { return release < after.Releases[0].Number })
 		maps.DeleteFunc(o.readyOn, func(release int, _ map[string]time.Duration) bool { return release < after.Releases[0].Number })
 		maps.DeleteFunc(o.Lagged, func(release int, _ time.Duration) bool { return release < after.Releases[0].Number })
+		maps.DeleteFunc(o.Flooded, func(release int, _ time.Duration) bool { return release < after.Releases[0].Number })
 		for release, t := range o.Tallies {
 			o.Tallies[release] = judge.Tally{All: t.All}
 		}

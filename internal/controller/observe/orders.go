@@ -130,7 +130,7 @@ func (o *Fleet) Begin(a action.Action) Order {
 		}
 	case action.Handoff:
 		order.Movers, order.calm = append(order.Movers, n), o.Record.Progress.Claim.Purpose == fleet.ForBalance
-		doing = n.Name + " hands its cells over through the store"
+		n.giving, doing = true, n.Name+" hands its cells over through the store"
 	case action.Acquire:
 		order.Movers, doing = []*Node{n}, fmt.Sprintf("%s takes %d ranges", n.Name, len(a.Ranges))
 	case action.Split:
@@ -166,7 +166,7 @@ func (o *Fleet) Begin(a action.Action) Order {
 		mover.Involved++
 	}
 	if a.Kind == action.Handoff && o.Moving == 1 {
-		o.stepBegan = o.Now
+		o.Step = Step{began: o.Now}
 		o.foretell()
 	}
 	return order
@@ -180,6 +180,7 @@ func (o *Fleet) End(order Order, err error) (failed bool) {
 		attempt = Attempt{Failures: order.Failures + 1, Again: o.Now + timing.Retry.After(order.Failures+1)}
 	}
 	*order.Attempt = attempt
+	o.Step.Troubled = o.Step.Troubled || err != nil && order.Kind == action.Handoff
 	for _, mover := range order.Movers {
 		mover.Involved, mover.Changed, mover.explained = mover.Involved-1, o.nonce, err == nil
 		if mover.Strain.moved(order.Kind, o.Now); order.Kind == action.Recover {

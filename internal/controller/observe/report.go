@@ -152,8 +152,12 @@ func (o *Fleet) Answered(n *Node, order control.ReportOrder, asked time.Duration
 	}
 	// Safeguard: no flood from a node that serves nothing.
 	if (n.Lagging() || report.Storage.FallenBehind) && n.reportsRanges() {
-		o.Lagged[n.Release] = o.Now
+		// Safeguard: no flood without bytes.
+		if o.Lagged[n.Release] = o.Now; report.Storage.FallenBehind {
+			o.Flooded[n.Release] = o.Now
+		}
 	}
+	o.Step.hear(n, &report.Storage)
 	if n.Usage.advance(n, timing.Sample/2); order.WithLoads {
 		n.Loads.advance(n, timing.Load)
 		n.Census, n.censusAsked = report, asked
@@ -263,8 +267,8 @@ func (o *Fleet) raiseBarrier(calm, planned bool) {
 // Gathering returns how much longer a plan should wait for the answers that follow a step. It could take no step without them, and would hold them up.
 // Once a rollout's steps follow each other at once, a plan also waits for the step itself. So one plan deals with all the starts and exits of a step.
 func (o *Fleet) Gathering() time.Duration {
-	narrow := !o.Record.Spec.Rollout.Widens && o.Record.Newest().RollbackTo == 0 // Wide steps are few, and wait for their starts.
-	if left := o.stepBegan + timing.BusyTick - o.Now; left > 0 && o.Moving > 0 && narrow && o.pastCanary() {
+	// A rollback's steps wait for their starts, so those must not wait for a plan.
+	if left := o.Step.began + timing.BusyTick - o.Now; left > 0 && o.Moving > 0 && o.Record.Newest().RollbackTo == 0 && o.pastCanary() {
 		return left
 	}
 	if len(o.unheard) == 0 || o.gathering == 0 {

@@ -16,7 +16,8 @@ import (
 
 // announced keeps those of a rollout's ready steps that the record names, if there are any.
 func announced(saved fleet.Progress, ready []*steps.Step) []*steps.Step {
-	named := slices.DeleteFunc(slices.Clone(ready), func(s *steps.Step) bool { return !slices.Contains(saved.Next, s.Source.Name) })
+	next := setOf(saved.Next)
+	named := slices.DeleteFunc(slices.Clone(ready), func(s *steps.Step) bool { return !next[s.Source.Name] })
 	if len(named) == 0 {
 		return ready
 	}
@@ -28,13 +29,16 @@ func following(claim *fleet.Claim, wanted []steps.Step, allowance rollout.Allowa
 	if !allowance.Unbounded() {
 		return nil
 	}
+	taken := make(map[string]bool, len(claim.Transfers))
+	for _, t := range claim.Transfers {
+		taken[t.From] = true
+	}
 	for _, ready := range []bool{true, false} {
 		for _, s := range wanted {
 			if len(names) == 2*allowance.Nodes()+2 {
 				return names
 			}
-			taken := func(t fleet.Transfer) bool { return t.From == s.Source.Name }
-			if s.Rolls() && (s.Unready == nil && s.Unrehearsed == nil) == ready && !slices.ContainsFunc(claim.Transfers, taken) {
+			if s.Rolls() && (s.Unready == nil && s.Unrehearsed == nil) == ready && !taken[s.Source.Name] {
 				names = append(names, s.Source.Name)
 			}
 		}
@@ -64,5 +68,14 @@ func (v *view) ahead(claim *fleet.Claim, roll *rollout.State, permitted bool) []
 
 // names reports whether progress announces every node that a claim takes ranges from.
 func names(progress fleet.Progress, claim *fleet.Claim) bool {
-	return !slices.ContainsFunc(claim.Transfers, func(t fleet.Transfer) bool { return !slices.Contains(progress.Next, t.From) })
+	next := setOf(progress.Next)
+	return !slices.ContainsFunc(claim.Transfers, func(t fleet.Transfer) bool { return !next[t.From] })
+}
+
+func setOf(names []string) map[string]bool {
+	set := make(map[string]bool, len(names))
+	for _, name := range names {
+		set[name] = true
+	}
+	return set
 }

@@ -14,6 +14,7 @@ func flooded() *scene {
 	s := steady(4, 4)
 	s.deploy(fleet.Release{})
 	s.Record.Progress, s.Lagged = s.Record.Progress.After(2, fleet.Completed{}).EndTrial(), map[int]time.Duration{2: now}
+	s.Flooded = s.Lagged
 	s.deploy(fleet.Release{RollbackTo: 1})
 	for i := range 4 {
 		n := s.node(fmt.Sprint("a", i))
@@ -31,6 +32,7 @@ func TestARollbackLeavesAFloodInOneStep(t *testing.T) {
 	check(t, flooded, []row{
 		{"every node moves", func(*scene) {}, all, ""},
 		{"even one that has caught up for the moment", func(s *scene) { s.node("a3").Report.Storage.LogLag = 0 }, all, ""},
+		{"lag that no writes explain moves no more than usual", func(s *scene) { s.Flooded = nil }, "claim rollout a0 to c0", ""},
 		{"they wait for a successor that is starting", starting, "", "c3 is starting"},
 		{"but not for long", func(s *scene) { starting(s); s.Deployed = now - timing.Replacement }, three, ""},
 		{"no cell goes to a node that cannot save", func(s *scene) {

@@ -12,6 +12,6 @@ const (
 	Burst = 6 * time.Second
 	// CatchUp is how long after a failover there is no relief. The takers are busy with the requests that gateways held, and the store with their reads.
 	CatchUp = 10 * time.Second
-	// ReliefNodes bounds the givers of one step of balancing or relief, and the new nodes of one step of growth. See AutoNodes.
-	ReliefNodes = AutoNodes
+	// ReliefNodes bounds the givers of one step of balancing or relief, and the new nodes of one step of growth. Each gateway links to all of them at once.
+	ReliefNodes = 32
 )

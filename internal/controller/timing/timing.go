@@ -148,12 +148,6 @@ const (
 	Peers = 8
 	// Warming gets one of WarmingParts of its budget while several nodes are recovered: requests wait for those, and not for it.
 	WarmingParts = 8
-	// Nodes start SurgeSteps ahead of their step, or one of SurgeParts of the fleet does. Starting and preparing one takes several steps' time.
-	SurgeSteps, SurgeParts = 8, 4
-	// The widest step is one of so many parts of the fleet. A rollback's is wider, since its program has served and each moment on the other costs.
-	AutoParts, RollbackParts = 10, 4
-	// AutoNodes bounds that for a release on trial. Each gateway links to all of a step's nodes at once, and renews their sockets, however large the fleet.
-	AutoNodes = 32
 	// FirstPart is the least part of its limit that a canary begins with, so that it has several cells.
 	FirstPart = 0.25
 )

@@ -105,7 +105,7 @@ func TestARolloutsSettingsHaveDefaults(t *testing.T) {
 		}
 		return p
 	}
-	usual := Pace{Width: 1, Share: 0.005}
+	usual := Pace{Width: 1, Widens: true}
 	for text, want := range map[string]settings{
 		"{}":                        {usual, 5 * time.Second, false, 0.02, nil},
 		"{watch: 2s, step: 3}":      {Pace{Width: 3}, 2 * time.Second, false, 0.02, nil},

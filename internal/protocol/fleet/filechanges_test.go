@@ -21,8 +21,8 @@ func TestAFileNamesWhatItChanges(t *testing.T) {
 			"changes limits.body from 64MiB to 1025B", "changes limits.cell from 1GiB to 1GB", "changes limits.memory from 2GiB to 2050MiB",
 		},
 		"history: 30d\nlimits: {storage: 1.5GiB}": {"changes limits.storage from 0B to 1536MiB"},
-		"history: 30d\nlimits: {memory: 1GiB}\nrollout: {step: auto, canary: 7%, checks: ['https://example.com/?key=secret']}": {
-			"changes limits.memory from 2GiB to 1GiB", "changes rollout.canary from 2% to 7%", "changes rollout.checks", "changes rollout.step from 0.5% to auto",
+		"history: 30d\nlimits: {memory: 1GiB}\nrollout: {step: 0.5%, canary: 7%, checks: ['https://example.com/?key=secret']}": {
+			"changes limits.memory from 2GiB to 1GiB", "changes rollout.canary from 2% to 7%", "changes rollout.checks", "changes rollout.step from auto to 0.5%",
 		},
 	} {
 		if got := f.ChangesBy(mustParse(t, smallest+text)); !slices.Equal(got, want) {

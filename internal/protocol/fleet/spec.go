@@ -90,7 +90,7 @@ func defaultRehearsal(watch time.Duration) time.Duration { return min(5*time.Sec
 type Pace struct {
 	// Width is how many nodes' cells one step moves. It is 1 if Widens or Share is set.
 	Width int `json:"step"`
-	// Widens lets steps grow as evidence builds.
+	// Widens lets steps grow as evidence builds, for as long as users hardly wait.
 	Widens bool `json:"widens,omitempty"`
 	// Share is the part of the fleet's nodes that one step moves. A record of 0.3.0 has none, and keeps its Width.
 	Share Share `json:"stepShare,omitempty"`
@@ -204,7 +204,7 @@ func DefaultSpec() Spec {
 			Rehearse: defaultRehearsal(defaultWatch),
 			Canary:   defaultCanary,
 			Watch:    defaultWatch,
-			Pace:     Pace{Width: 1, Share: 0.005},
+			Pace:     Pace{Width: 1, Widens: true},
 			Thresholds: Thresholds{
 				ErrorRate:    0.05,
 				LatencyRatio: 4,

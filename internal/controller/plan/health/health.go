@@ -77,12 +77,12 @@ func check(f *diagnose.Fleet, holders diagnose.Nodes, last Memo) (r Report) {
 			stale.Add(abandonedOrder{n.Name})
 			r.Ask = append(r.Ask, n.Name)
 		// Lag is what such a rollback is there to end. Each step still needs a target that saves.
-		case n.Lagging() && !f.LeavesFlood:
+		case n.Lagging() && !f.LeavesLag:
 			lagging.Add(logBehind{n.Name, n.Report.Storage.LogLag})
-		case n.Report.Storage.LeaseLag >= timing.LeaseLag && !f.LeavesFlood:
+		case n.Report.Storage.LeaseLag >= timing.LeaseLag && !f.LeavesLag:
 			lagging.Add(leasesBehind{n.Name, n.Report.Storage.LeaseLag})
 		// A node that wakes from a pause reports its ranges before it has found out whether it still has them.
-		case n.Report.Storage.MayBeFenced && !f.LeavesFlood:
+		case n.Report.Storage.MayBeFenced && !f.LeavesLag:
 			stale.Add(mayBeFenced{n.Name})
 			// A gateway's new link can end a taker's read lease, which one append renews. When the store stalls, all nodes lose theirs.
 			if n.Report.Storage.LogLag < timing.Heartbeat/4 {

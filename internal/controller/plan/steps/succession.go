@@ -85,7 +85,7 @@ func (m Maker) going(roll *rollout.State) []*node {
 			rest = append(rest, n)
 		}
 	}
-	if manyAtOnce := rollout.Surge(f, len(f.Holders)) > timing.SurgeSteps; manyAtOnce {
+	if rollout.ManyAtOnce(f) {
 		acrossHosts(broken)
 		acrossHosts(rest)
 	}

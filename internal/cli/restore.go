@@ -362,7 +362,7 @@ func describePlan(p admin.RestorePlan) string {
 
 // undoing is what a rollback has left to be undone.
 type undoing struct {
-	// Cells is nil if they could not be counted in time.
+	// Cells is nil if they were not counted.
 	Cells   *int   `json:"cells,omitempty"`
 	Command string `json:"command"`
 
@@ -371,16 +371,20 @@ type undoing struct {
 }
 
 // planUndo returns nil if there is no history to go back in. A rollback has been made, so nothing here is a failure.
-func planUndo(ctx context.Context, s session, receipt admin.Receipt, final bool) *undoing {
+func planUndo(ctx context.Context, s session, receipt admin.Receipt, status fleet.Status) *undoing {
 	const patience = 10 * time.Second
+	// In a larger fleet the count takes about as long as the rollback did, so only a script that may read it waits for it.
+	const mostCounted = 5000
 	ctx, cancel := context.WithTimeout(ctx, patience)
 	defer cancel()
-	plan, err := admin.PlanUndo.Call(ctx, s.Client, admin.UndoQuery{Ref: admin.Ref{Fleet: receipt.Fleet}, Pin: admin.Pin{ID: receipt.ID}, Rollback: receipt.Release})
+	plan, err := admin.PlanUndo.Call(ctx, s.Client, admin.UndoQuery{
+		Ref: admin.Ref{Fleet: receipt.Fleet}, Pin: admin.Pin{ID: receipt.ID}, Rollback: receipt.Release, Uncounted: !s.json && status.Cells > mostCounted,
+	})
 	if err != nil {
 		return nil
 	}
 	command := restoreCommandLine(receipt.Fleet, fleet.RestoreRequest{Scope: plan.Scope}) + textIf(plan.Cells == nil, " --dry-run")
-	return &undoing{Cells: plan.Cells, Command: command, scope: plan.Scope, final: final}
+	return &undoing{Cells: plan.Cells, Command: command, scope: plan.Scope, final: status.Done}
 }
 
 func (u *undoing) print(w io.Writer) {

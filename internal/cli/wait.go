@@ -95,7 +95,7 @@ type released struct {
 	fleet.Status
 }
 
-// say shows the result. For a rollback it also counts what is left to be undone, which takes seconds in a large fleet, so the headline comes first.
+// say shows the result. For a rollback it also asks what is left to be undone, so the headline comes first.
 func (r released) say(ctx context.Context, s session, rollback *admin.Receipt, format string, args ...any) error {
 	if !s.json {
 		if err := say(s, r, format, args...); err != nil {
@@ -103,7 +103,7 @@ func (r released) say(ctx context.Context, s session, rollback *admin.Receipt, f
 		}
 	}
 	if rollback != nil {
-		r.Undo = planUndo(ctx, s, *rollback, r.Done)
+		r.Undo = planUndo(ctx, s, *rollback, r.Status)
 	}
 	return show(s, r, r.Undo.print)
 }

@@ -123,6 +123,8 @@ type UndoQuery struct {
 	Ref
 	Pin
 	Rollback int `json:"rollback"`
+	// Uncounted asks only for the scope.
+	Uncounted bool `json:"uncounted,omitempty"`
 }
 
 // UndoPlan is the restore that undoes the writes of the releases that a rollback replaced.
@@ -375,6 +377,10 @@ func (s *server) planUndo(ctx context.Context, q UndoQuery) (undo UndoPlan, _ er
 		return undo, invalid("release %d is no rollback that replaced another program", q.Rollback)
 	}
 	undo.Scope = cellops.Scope{Point: cellops.Point{BeforeRelease: first}, Through: last}
+	if q.Uncounted {
+		_, err := f.RestoreScope(undo.Scope, s.now())
+		return undo, err
+	}
 	ctx, cancel := context.WithTimeout(ctx, undoPatience)
 	defer cancel()
 	planned, err := s.planRestore(ctx, RestoreQuery{Ref: q.Ref, RestoreRequest: fleet.RestoreRequest{Scope: undo.Scope, Unopened: true}})

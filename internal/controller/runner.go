@@ -167,7 +167,8 @@ func (r *runner) pass() time.Duration {
 	o.HeardGateways(reach.Unreached, reach.Silent)
 	o.Gateways.By, o.Gateways.CutOff, o.Gateways.Failing = reach.By, reach.CutOff, reach.Failing
 	t.gateways.describe(&o.Gateways)
-	o.Introduced(t.routes.Introduce(r.id, o.Newcomers()))
+	next, later := o.Newcomers(r.decision.Later)
+	o.Introduced(t.routes.Introduce(r.id, next, later...))
 	if r.policy.Sleeps {
 		o.Turn = t.quota.Turn(o)
 		t.routes.SetBarred(r.name, r.id, o.Turn.Barred)

@@ -50,18 +50,23 @@ func (g *Gateways) miss(host string, now time.Duration) {
 	g.Missed[host] = now
 }
 
-// Newcomers returns the nodes that are ready, and have yet to get cells. A rollback that skips the stops does not wait for the gateways.
-func (o *Fleet) Newcomers() (nodes []lease.Node) {
+// Newcomers returns the nodes that are ready, and have yet to get cells. Later has those that succeed the nodes which go later.
+// A rollback that skips the stops does not wait for the gateways.
+func (o *Fleet) Newcomers(goLater map[string]bool) (next, later []lease.Node) {
 	newest := o.Record.Newest()
 	if newest.SkipsStops() && !o.Reached() {
-		return nil
+		return nil, nil
 	}
 	for _, n := range o.Nodes {
-		if !n.OnDryRun() && n.Report != nil && !n.Gone() && !n.Holds() && n.Retiring == 0 {
-			nodes = append(nodes, n.Node)
+		switch {
+		case n.OnDryRun(), n.Report == nil, n.Gone(), n.Holds(), n.Retiring != 0:
+		case goLater[n.For]:
+			later = append(later, n.Node)
+		default:
+			next = append(next, n.Node)
 		}
 	}
-	return nodes
+	return next, later
 }
 
 // Introduced takes in the names of those Newcomers that not every gateway has been seen to reach.

@@ -6,6 +6,7 @@ import (
 	"sluice.dev/sluice/internal/controller/action"
 	"sluice.dev/sluice/internal/controller/plan/rollout"
 	"sluice.dev/sluice/internal/controller/plan/steps"
+	"sluice.dev/sluice/internal/controller/timing"
 	"sluice.dev/sluice/internal/protocol/fleet"
 )
 
@@ -41,6 +42,21 @@ func following(claim *fleet.Claim, wanted []steps.Step, allowance rollout.Allowa
 			if s.Rolls() && (s.Unready == nil && s.Unrehearsed == nil) == ready && !taken[s.Source.Name] {
 				names = append(names, s.Source.Name)
 			}
+		}
+	}
+	return names
+}
+
+// later names the sources of a rollout's steps that come after enough ready ones for the next few, however those widen.
+func later(wanted []steps.Step, allowance rollout.Allowance) map[string]bool {
+	names, room := map[string]bool{}, timing.SurgeSteps*max(allowance.Nodes()/2, 1)
+	for i := range wanted {
+		switch s := &wanted[i]; {
+		case !s.Rolls():
+		case room == 0:
+			names[s.Source.Name] = true
+		case s.OnlyAwaitsGateways():
+			room--
 		}
 	}
 	return names

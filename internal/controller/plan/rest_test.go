@@ -44,8 +44,9 @@ func TestBalancingOnlyImproves(t *testing.T) {
 		{"a node that stays out of reach is given up", func(s *scene) { ready(s); s.outOfReach(timing.OutOfReach, "a3") }, "condemn a3", ""},
 	})
 	s := uneven()
-	if ready(s); len(s.Newcomers()) != 1 {
-		t.Errorf("the gateways are told of %v", s.Newcomers())
+	ready(s)
+	if told, _ := s.Newcomers(nil); len(told) != 1 {
+		t.Errorf("the gateways are told of %v", told)
 	}
 }
 

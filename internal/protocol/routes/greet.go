@@ -103,15 +103,17 @@ func (g *greeter) tell(ctx context.Context, send func(greetings)) {
 }
 
 // Introduce has the gateways call some of a fleet's nodes, in place of those that it last named. It returns the names of
-// those that are not known to be in reach of every gateway.
-func (p *Publisher) Introduce(fleetID string, nodes []lease.Node) (awaited []string) {
+// those that are not known to be in reach of every gateway, in order. That includes any which are to be introduced later.
+func (p *Publisher) Introduce(fleetID string, nodes []lease.Node, later ...lease.Node) (awaited []string) {
 	p.mu.Lock()
 	if f := p.byID[fleetID]; f != nil && !slices.Equal(f.introduced, nodes) {
 		f.introduced = nodes
 		p.record(change{fleet: f.Name})
 	}
 	p.mu.Unlock()
-	return p.followers.awaited(nodes)
+	awaited = p.followers.awaited(slices.Concat(nodes, later))
+	slices.Sort(awaited)
+	return awaited
 }
 
 func (f *followers) greeted(_ context.Context, news greetings) error {

@@ -26,6 +26,12 @@ type Step struct {
 // Rolls reports whether the step is a rollout's.
 func (s *Step) Rolls() bool { return s.Purpose == fleet.ForRollout }
 
+// OnlyAwaitsGateways reports whether the step is ready, or will be once the gateways have reached its target.
+func (s *Step) OnlyAwaitsGateways() bool {
+	_, greeting := s.Unready.(ungreeted)
+	return (s.Unready == nil || greeting) && s.Unrehearsed == nil
+}
+
 // Maker makes steps, and asks a plan's pool for their targets.
 type Maker struct {
 	Fleet     *diagnose.Fleet

@@ -74,7 +74,7 @@ func TestACheckThatFailsIsAVerdictAndOneThatIsSilentAPause(t *testing.T) {
 // A tenth of this fleet is two nodes.
 func TestStepsWidenByThemselves(t *testing.T) {
 	const nodes = 20
-	d := startDiary(t, nodes, "{watch: 0s, step: auto}")
+	d := startDiary(t, nodes, "{watch: 0s}")
 	defer d.startTraffic()()
 	d.Run("deploy", fleet, diaryWith(t, "meddles"), "--wait")
 	if steps := testkit.Must(d.status()).Rollout.Steps; steps >= nodes || steps <= nodes/2 {

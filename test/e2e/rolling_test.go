@@ -1,6 +1,7 @@
 package e2e
 
 import (
+	"fmt"
 	"syscall"
 	"testing"
 	"time"
@@ -15,6 +16,8 @@ func TestALargeRolloutStopsAtASilentNodeAndGoesOn(t *testing.T) {
 	const size, mostSteps = 40, 2
 	c := testcluster.Start(t, rig.Options{Hosts: 4, StoreLatency: 60 * time.Millisecond})
 	c.ServeNotes(size)
+	// Wide steps would be over before a node could be stopped.
+	c.Apply(fmt.Sprintf("name: %s\nnodes: %d\nrollout: {watch: 0s, step: 0.5%%}\n", fleet, size))
 	load := c.StartLoad(fleet, cells, traffic.Load{Rate: rate, Writes: 0.5, Keyed: 0.5, Seed: 1})
 	load.AwaitAnswers(rate / 2)
 	type status struct {

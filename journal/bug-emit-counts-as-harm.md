@@ -45,14 +45,39 @@ To compare each step alone would read a cell twice for every second in which it 
 | An app's tables `words_node` and `words_parent`, beside a full-text table `words`, passed for an R*Tree's, and were not compared. | SQLite must call them shadow tables. |
 
 **What no comparison can show (DATA3).** A timer that has run and a due timer that the release has cancelled leave the same two states, and the same origin. A new field in the origin would make a commit unreadable to 0.5.0.
-To note each timer that runs in the cell itself would cost every such commit a page, and not help with stored ones. So the cell is taken and marked, since to leave a harmed one would be silent.
-That is no proof, so it stays a known issue: a later format can say in the origin whether the app touched a timer. To compare timers only across the app's own steps does not help, since upkeep joins the step before it.
-The same goes for an idle write that shares a step with a migration's backfill. `TestDATA3ATimerThatRunsBesideAnIdleWriteIsNoChange` shows the first.
+To note each timer that runs in the cell itself would cost every such commit a page, and not help with stored ones. So at first the cell was taken and marked, since to leave a harmed one would be silent.
+The same went for an idle write that shared a step with a migration's backfill. Two rules have since ended both.
+
+**Rule: a timer whose time had come has run.** That first choice was inconsistent. A timer whose callback does nothing has never been the release's write, and leaves the same two states as one that is cancelled while it is due.
+So timers and tasks are compared apart from the rows. One that was due when the run began may be gone, or be postponed by a failure. Any other difference takes the cell.
+A run is cut where the next timer falls due, so one that was cancelled an hour early cannot pass for one that ran. A task's record is only ever ended by Sluice.
+
+| option | verdict |
+| --- | --- |
+| Say in the origin whether the app touched a timer | 0.5.0 refuses a commit with a new field, and stored commits lack it. |
+| Count cancellations in a table of the cell | It is exact only for new programs, and gives cells a table for a window of seconds. |
+| Stamp a timer's commit no earlier than its due time | A host's clock may be a minute ahead. The cell's later writes would then be stamped in the future, and `--at` would drop them. |
+| **Go by the due time** | Chosen. It works on stored commits. |
+
+Stamps are in seconds, and a timer goes by its host's clock, so "due" begins 2 to 3 s early. A cancellation in those seconds, with no other change, leaves the cell. On a host that is further ahead, a timer's run passes for a cancellation, and the cell is taken as before.
+
+**Rule: a migration that touches rows has a commit of its own.** The state between it and the app's write is then stored, and each is compared by itself. Apps with `OnAsk` already migrated so.
+Whether a migration touches rows is known only once it has run. So a node's first such cell runs it twice, and the rest know beforehand. Each of those cells has one more commit, for which nothing waits apart. That was not timed.
+
+| option | verdict |
+| --- | --- |
+| Apply the release's migration to the earlier state | After a rollback no node has it. |
+| Let any value in a new column pass for the backfill's | A handler's first wrong write to that column would stay, silently. |
+| Commit every migration apart | It would add a commit for each cell in the commonest rollout, which only adds a column. |
+
+**What is left.** A program of 0.5.0 commits both together. Take one run in which the migration wrote a value and the handler was idle, and one in which the handler wrote that value.
+Their states and origins are equal, and only the migration's text, which the fleet does not keep, tells them apart. So the cell is taken, since to leave a harmed one would be silent.
+A cell that the request makes is also migrated in its commit, or a request that fails would leave a cell. If the release's migration seeds rows there, and its handler writes, the cell counts as the release's. That is a choice, and no proof.
 
 **A wrong guess.** I first gave up on a cold cell that runs an earlier release's migration in the same commit, since no stored state lies between the two. But the node has that migration, and applies it to its copy of the earlier state.
 If it is not repeatable, the states differ, and the cell is taken.
 
-**Test.** `TestARestoreCostsNoLaterWriteForAWriteThatChangedNoValue`, `TestARestoreComparesValuesAcrossTheReleasesMigrations`, `TestValuesAreTheSameWhereverTheirBytesLie`, `TestARestoreTakesOnlyTheCellsThatTheReleaseChanged`, `TestSluicesOwnWritesNeitherHideTheAppsNorPassForThem` and `TestOnlyARealChangeIsTheAppsWrite`.
+**Test.** `TestWorkThatRunsBesideAnIdleWriteIsNoChange`, `TestARestoreCostsNoLaterWriteForAWriteThatChangedNoValue`, `TestARestoreComparesValuesAcrossTheReleasesMigrations`, `TestValuesAreTheSameWhereverTheirBytesLie`, `TestARestoreTakesOnlyTheCellsThatTheReleaseChanged`, `TestSluicesOwnWritesNeitherHideTheAppsNorPassForThem` and `TestOnlyARealChangeIsTheAppsWrite`.
 
 **A rollback's count compares no values.** It used the restore's own plan, which now opens two past states of every written cell. By reading, that would load the nodes just after a rollback, and use up the count's 3 s.
 So it goes by the commits alone, as before, and may count a cell that the restore then leaves.

@@ -118,7 +118,7 @@ func (c *Call) RunApp(e Event, f func(context.Context) error) error {
 		}
 	}
 	// Safeguard: a migration is committed before a handler can ask.
-	if v.migratesApart && !IsEmpty(v.Info()) && c.DB.Migrations() < len(c.App.Migrations) {
+	if c.mustMigrateApart() {
 		return errMigratesApart
 	}
 	if e.Kind != RestoreEvent {
@@ -132,6 +132,10 @@ func (c *Call) RunApp(e Event, f func(context.Context) error) error {
 	v.ranApp.Store(true)
 	if err := c.migrate(); err != nil {
 		return err
+	}
+	if c.noteMigrationOfRows(); c.mustMigrateApart() {
+		v.ranApp.Store(false)
+		return errMigratesApart
 	}
 	c.rowsBefore = c.DB.RowsChanged()
 	usedBefore := c.usedOfQuota()

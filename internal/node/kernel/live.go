@@ -36,14 +36,16 @@ type Live struct {
 	Spans      tracing.Recorder
 	Pending    tracing.Pending
 
-	hooks      Hooks
-	liveHooks  LiveHooks
-	ctx        context.Context
-	stop       context.CancelCauseFunc
-	workers    workers.Pool
-	heavy      heavyMigrations
-	complaints telemetry.Flood
-	lastStamp  atomic.Pointer[spelledStamp]
+	hooks     Hooks
+	liveHooks LiveHooks
+	ctx       context.Context
+	stop      context.CancelCauseFunc
+	workers   workers.Pool
+	heavy     heavyMigrations
+	// migrationsOfRows is the most migrations that a cell had before one that touched rows, plus one. It is zero until the node has seen any.
+	migrationsOfRows atomic.Int64
+	complaints       telemetry.Flood
+	lastStamp        atomic.Pointer[spelledStamp]
 }
 
 // NewLive returns a kernel that runs until the engine stops or Close is called. It reads only Node, Dir, Limits, FixedTimes, Traced and Confined of config.

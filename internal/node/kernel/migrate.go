@@ -8,6 +8,7 @@ import (
 	"strconv"
 	"sync"
 
+	"sluice.dev/sluice/internal/node/app"
 	"sluice.dev/sluice/internal/node/celldb"
 	"sluice.dev/sluice/internal/protocol/control"
 	"sluice.dev/sluice/internal/protocol/evidence"
@@ -65,6 +66,24 @@ func (c *Call) migrate() error {
 	// Safeguard: a read waits for a migration of rows.
 	c.migratedRepeatably = untouched && c.DB.SchemaOnly()
 	return err
+}
+
+// mustMigrateApart reports whether the cell's migrations need a commit of their own before the app runs. A handler that asks must not hold them
+// uncommitted. And a restore needs the state between a backfill and the app's write, to tell which of them filled a new column.
+func (c *Call) mustMigrateApart() bool {
+	ofRows, had := c.View.migrationsOfRows, c.DB.Migrations()
+	return ofRows != nil && had < len(c.App.Migrations) && !IsEmpty(c.View.Info()) && (c.App.Has(app.OnAsk) || int64(had) < ofRows.Load())
+}
+
+// noteMigrationOfRows follows migrate. The node's first cell to meet such a migration runs it twice, and later ones know beforehand.
+func (c *Call) noteMigrationOfRows() {
+	ofRows, from := c.View.migrationsOfRows, int64(c.DB.Migrations())+1
+	if ofRows == nil || c.DB.SchemaOnly() || IsEmpty(c.View.Info()) {
+		return
+	}
+	for known := ofRows.Load(); known < from && !ofRows.CompareAndSwap(known, from); {
+		known = ofRows.Load()
+	}
 }
 
 // MigrationFault says how a migration has ended badly in a transaction that is over, if one has:

@@ -160,7 +160,9 @@ func Attempt[T any](caller context.Context, k *Live, turn sched.Turn, j Job[T]) 
 		return none, nil, errHeavy
 	}
 	*v = View{Reading: txn, Cell: turn.Cell(), stamp: k.stampUnder(txn.Release()), BeganAge: txn.Age(), began: time.Now(), ctx: ctx, cancel: cancel, moved: moved, holdUps: holdUps}
-	v.migratesApart = k.App.Has(app.OnAsk) && !j.migrated
+	if !j.migrated {
+		v.migrationsOfRows = &k.migrationsOfRows
+	}
 	inTime := limit.Stop()
 	if !inTime || caller.Err() != nil || j.Expires.Passed() {
 		k.Scheduler.Gate.Leave()

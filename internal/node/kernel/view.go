@@ -44,9 +44,9 @@ type View struct {
 	occupant occupant
 	// class is set for a read, and says which gate it has passed.
 	class sched.Class
-	// migratesApart keeps the app from running in the transaction that migrates its cell.
-	migratesApart bool
-	holdUps       sched.HoldUps
+	// migrationsOfRows is the node's, unless the app may run in the transaction that migrates its cell, whatever that does.
+	migrationsOfRows *atomic.Int64
+	holdUps          sched.HoldUps
 
 	// These are for app.Event, and belong to the worker.
 	reruns  int

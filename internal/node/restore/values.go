@@ -19,7 +19,7 @@ func (rs *Restorer) withoutIdleWrites(ctx context.Context, cell string, steps ce
 			return steps, nil
 		}
 		rs.Pace.GiveWay(ctx)
-		idle, err := rs.isIdle(ctx, cell, run)
+		run, idle, err := rs.compare(ctx, cell, steps, run)
 		if !idle {
 			return steps, UnlessUnreadable(err) // States that cannot be compared may differ.
 		}
@@ -27,7 +27,8 @@ func (rs *Restorer) withoutIdleWrites(ctx context.Context, cell string, steps ce
 	}
 }
 
-func (rs *Restorer) isIdle(ctx context.Context, cell string, run undo.Suspect) (bool, error) {
+// compare returns the first part of a run that can be judged by itself, and whether that has changed no value.
+func (rs *Restorer) compare(ctx context.Context, cell string, steps cellops.Steps, run undo.Suspect) (_ undo.Suspect, idle bool, _ error) {
 	// Each InState tells a failure of the store from one of SQL only for its own file. So the later state's error must not pass through the earlier's.
 	var laterErr error
 	idle, err := InState(ctx, rs.kernel, cell, cellops.Point{Position: run.Before}, func(before *celldb.Session, _ time.Duration) (idle bool, _ error) {
@@ -35,7 +36,16 @@ func (rs *Restorer) isIdle(ctx context.Context, cell string, run undo.Suspect) (
 		if err := before.Migrate(migrations[:min(run.Migrations, len(migrations))]); err != nil || run.Migrations > len(migrations) {
 			return false, err
 		}
+		found, err := cellfile.PendingOf(before)
+		if err != nil {
+			return false, err
+		}
+		run = run.Within(steps, found)
 		idle, laterErr = InState(ctx, rs.kernel, cell, cellops.Point{Position: run.After}, func(after *celldb.Session, _ time.Duration) (bool, error) {
+			left, err := cellfile.PendingOf(after)
+			if err != nil || !run.LeavesPending(found, left) {
+				return false, err
+			}
 			return cellfile.SameValues(before, after, run.May)
 		})
 		if errors.Is(laterErr, ErrUnreadable) {
@@ -44,7 +54,7 @@ func (rs *Restorer) isIdle(ctx context.Context, cell string, run undo.Suspect) (
 		return idle, nil
 	})
 	if err != nil {
-		return false, err
+		return run, false, err
 	}
-	return idle, laterErr
+	return run, idle, laterErr
 }

@@ -8,7 +8,6 @@ import (
 	"sluice.dev/sluice"
 	. "sluice.dev/sluice/internal/node/nodetest"
 	"sluice.dev/sluice/internal/protocol/cellops"
-	"sluice.dev/sluice/internal/testkit"
 )
 
 // indexer is a diarist that indexes a row of its log again at each update. So even an idle one moves bytes.
@@ -77,19 +76,43 @@ func TestARollbacksCountComparesNoValues(t *testing.T) {
 	})
 }
 
-func TestDATA3ATimerThatRunsBesideAnIdleWriteIsNoChange(t *testing.T) {
-	episodes := []episode{{name: "a", before: asking("/timer/touches")}}
-	InWorld(t, indexer(), func(t *testing.T, w *World) {
-		play(w, episodes)
-		verdict := Must(w.Restorer.FindCell(t.Context(), "a", OfReleaseTwo)).Verdict
-		testkit.KnownIssue(t, verdict != cellops.Untouched, "the plan has the cell as %v", verdict)
+func TestWorkThatRunsBesideAnIdleWriteIsNoChange(t *testing.T) {
+	cancelling := asking("/cancel")
+	pausing := func(*World, string) { time.Sleep(15 * time.Second) }
+	app := indexer()
+	others := app.Handler
+	app.Handler = http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		if r.URL.Path != "/cancel" {
+			others.ServeHTTP(w, r)
+			return
+		}
+		Check(sluice.CancelTimer(r.Context(), "idle"))
 	})
+	const left, taken = "untouched: old later", "take loses: old"
+	for _, e := range []episode{
+		{name: "a timer's own idle update", before: asking("/timer/touches"), want: left},
+		{name: "a timer between idle updates", before: asking("/timer/idle"), during: oneByOne(touching, pausing, touching), want: left},
+		{name: "a failure between idle updates", before: asking("/timer/fails"), during: oneByOne(touching, pausing, touching), want: left},
+		{name: "a task's end between idle updates", before: asking("/start"), during: oneByOne(touching, pausing, pausing, touching), want: left},
+		{name: "a timer that writes", before: asking("/timer/writes"), during: oneByOne(touching, pausing, touching), want: taken},
+		{name: "a timer that is cancelled", before: asking("/timer/idle"), during: oneByOne(touching, cancelling, pausing, touching), want: taken},
+		{name: "a timer that is set again", before: asking("/timer/idle"), during: oneByOne(touching, pausing, asking("/timer/idle")), want: taken},
+	} {
+		t.Run(e.name, func(t *testing.T) {
+			InWorld(t, app, func(_ *testing.T, w *World) {
+				play(w, []episode{e})
+				expectEpisodes(w, []episode{e}, takeBack(w, 1, OfReleaseTwo))
+			})
+		})
+	}
 }
 
 func TestARestoreComparesValuesAcrossTheReleasesMigrations(t *testing.T) {
 	const adds = `ALTER TABLE log ADD mood DEFAULT 'calm'; CREATE TABLE more (x); CREATE VIRTUAL TABLE more_words USING fts5(x)`
 	for _, c := range []struct{ name, migration, script, want string }{
 		{"a backfill fires the trigger", `ALTER TABLE log ADD mood; UPDATE log SET mood = 1`, `SELECT 1`, "migratedOnly: old later"},
+		{"a backfill and an idle update", `ALTER TABLE seeds ADD y; UPDATE seeds SET y = 1`, `UPDATE log SET text = text`, "migratedOnly: old later"},
+		{"a backfill and a write to its column", `ALTER TABLE seeds ADD y; UPDATE seeds SET y = 1`, `UPDATE seeds SET y = 2`, "take loses: old"},
 		{"a migration changes a value", `ALTER TABLE log ADD mood; UPDATE log SET text = 'bad'`, `SELECT 1`, "take loses: old"},
 		{"a migration drops a column", `ALTER TABLE seeds ADD y; ALTER TABLE seeds DROP x`, `SELECT 1`, "take loses: old"},
 		{"an idle update in its commit", adds, `UPDATE log SET text = text`, "migratedOnly: old later"},

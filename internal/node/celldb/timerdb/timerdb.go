@@ -134,3 +134,18 @@ func (tb Table) ListOfApp() (all []Timer, err error) {
 	})
 	return all, err
 }
+
+// OfAppOrIn is a condition that picks the app's timers, and those of a group.
+func OfAppOrIn(g Group) string {
+	return `name NOT GLOB '` + Own + `*' OR name GLOB '` + string(g) + `*'`
+}
+
+// EachOfAppOrIn calls see with each of those timers.
+func (tb Table) EachOfAppOrIn(g Group, see func(Timer)) error {
+	return tb.db.Read(Tables, func(c celldb.SQL) error {
+		return c.Run(`SELECT name, due, failures, payload FROM _sluice_timers WHERE `+OfAppOrIn(g), func(row *sqlite3.Stmt) bool {
+			see(timerIn(row))
+			return true
+		})
+	})
+}

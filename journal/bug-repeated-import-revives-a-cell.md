@@ -32,9 +32,24 @@ An offer passes over a file that has one, and the command names the cell. That a
 A stream used to carry all of a range's files, and now carries 256, since its receipts are saved at its end. Each offer also saves receipts for the files that cells have, which covers earlier imports.
 On real processes we killed an import of 6,000 files after 271, deleted 39 of those cells and ran it again. All 39 stayed away. The import was not timed.
 
-**The gap.** The commit and the receipt are two writes. If a fault falls between them, and the cell is deleted before the next offer, the file is sent again.
-A tester (a model) found that a backup has no receipts either, so a fleet that is restored from one brings the cell back: `TestK2_17ARestoredFleetLeavesADeletedCell`. Both stay a known issue.
-A note of intent before the commit would close the gap only by refusing every file that was under way at a fault, since a cell that never got its file looks like one that was deleted. A node that saved the receipt before it deleted a marked cell would close it. That was not built.
+## The gap, and backups
+
+The commit and the receipt are two writes. If a fault fell between them, and the cell was deleted before the next offer, the file was sent again. A tester (a model) found that a backup had no receipts either.
+
+**The rule: a file is noted as begun before it is sent.** One that is begun and has no receipt is sent again only if its cell's history shows that the cell cannot have had it. Otherwise the command names the cell, and asks for a new `--key`.
+To have had it and forgotten takes an import since the note, and then a deletion, another import or a restore. A purge since then, or a history that no longer reaches the note, leaves that unknown, and the file is refused too.
+
+| option | verdict |
+| --- | --- |
+| Refuse every file that was under way at a fault | I first took that for the only use of a note, since a cell that never got its file looks like one that was deleted. Their histories differ. |
+| The node saves the receipt before a cell forgets its mark | That takes a call to the store in deletions, plain imports and restores, and programs of 0.5.0 make none. |
+| One note for a range | Nothing could ever close it, since the next command may have other files. |
+| **A note for each file, in the receipts' records** | Chosen. A receipt replaces it, and so does a refusal by the cell. |
+
+It costs one more swap for each record of an offer, and after an interruption two reads for each file of the ranges that were under way. A command's own retries within ten minutes need neither, since a cell keeps the command's key through a deletion.
+So with `history: 0s` a failover refuses nothing, but a second command refuses the files that the first had begun and not placed.
+
+**A backup carries the receipts,** as one object. They are read before the cells, so none stands for a file that came after its cell's copy. A restore adds them to the fleet's own. A begun file loses its time, since the new fleet lacks that history, and a damaged record stays unknown.
 
 ## A query and a letter have no fix
 
@@ -45,4 +60,4 @@ A letter for every cell cannot reach one that is made just after the command end
 
 A second reader (a model) checked both, and tried a consistent cut that includes the letters on their way. SQL cannot read what a letter means, so the sum still lacks it, and a cut with no letter on its way must stop every sender.
 
-**Tests.** `TestARepeatedImportLeavesCellsThatWereDeletedSince`, and those in `internal/controller/imported`.
+**Tests.** `TestARepeatedImportLeavesCellsThatWereDeletedSince`, `TestARestoredFleetLeavesADeletedCell`, `TestAFileWithoutItsReceiptIsSentAgainOnlyIfItsCellNeverHadIt`, and those in `internal/controller/imported`.

@@ -1,7 +1,7 @@
 // Package backup copies a fleet's cells to a folder or a bucket, and back.
 //
 // An archive holds the backups of the one fleet that has claimed it. Each object under data/ is named by its SHA-256 and never changes. It is a
-// blob of compressed chunks, or the index of one range. A backup is one object under backups/, written last, that names its indexes.
+// blob of compressed chunks, the index of one range, or the receipts of imports. A backup is one object under backups/, written last, that names its indexes.
 package backup
 
 import (
@@ -62,6 +62,8 @@ type Backup struct {
 	HasMail bool `json:"hasMail,omitempty"`
 	// FixedTimes is as in admin.Layout. A fleet into which the backup is restored takes that form.
 	FixedTimes bool `json:"fixedTimes,omitempty"`
+	// Receipts, unless zero, names the fleet's receipts for the files of `fleet import`.
+	Receipts cellops.Sum `json:"receipts,omitzero"`
 	// Indexes has ranges that, with UnreadRanges, cover every cell once.
 	Indexes map[keyspace.Range]cellops.Sum `json:"indexes,omitempty"`
 }

@@ -130,6 +130,8 @@ func (f *fakeFleet) Migrations(context.Context) (migration.Ledger, error) {
 	return f.migrations, nil
 }
 
+func (*fakeFleet) Receipts(context.Context) ([]byte, error) { return nil, nil }
+
 func (*fakeFleet) RestoreMark(context.Context) (fleet.RestoreMark, error) {
 	return fleet.RestoreMark{}, nil
 }

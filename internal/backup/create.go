@@ -33,6 +33,7 @@ type Source interface {
 	PauseMail(ctx context.Context, over bool) error
 	Migrations(ctx context.Context) (migration.Ledger, error)
 	RestoreMark(ctx context.Context) (fleet.RestoreMark, error)
+	Receipts(ctx context.Context) ([]byte, error)
 }
 
 // Progress is told, from several goroutines, of each further share of the key space that is done.
@@ -92,6 +93,9 @@ func (a Archive) Create(ctx context.Context, name string, layout admin.Layout, f
 	}
 	if !c.Began.After(last.Began) { // Whatever the clocks say, it is the newest.
 		c.Began = last.Began.Add(time.Millisecond)
+	}
+	if err := c.copyReceipts(ctx); err != nil {
+		return Created{}, err
 	}
 	if err := c.copyBetweenRestores(ctx, layout); err != nil {
 		return Created{}, err

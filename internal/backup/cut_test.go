@@ -191,6 +191,8 @@ func (f *mailFleet) PauseMail(_ context.Context, over bool) error {
 
 func (*mailFleet) Migrations(context.Context) (migration.Ledger, error) { return nil, nil }
 
+func (*mailFleet) Receipts(context.Context) ([]byte, error) { return nil, nil }
+
 func (*mailFleet) RestoreMark(context.Context) (fleet.RestoreMark, error) {
 	return fleet.RestoreMark{}, nil
 }

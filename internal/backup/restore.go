@@ -67,6 +67,9 @@ func (checked blobChecks) of(ctx context.Context, a Archive, e entry) error {
 
 // Verify reads all of a backup.
 func (a Archive) Verify(ctx context.Context, b Backup, progress Progress) error {
+	if _, err := a.ReceiptsOf(ctx, b); err != nil {
+		return err
+	}
 	return a.eachIndex(ctx, b, progress, func(ctx context.Context, _ keyspace.Range, entries []entry) error {
 		checked := blobChecks{}
 		for _, e := range entries {

@@ -80,6 +80,13 @@ func (r *backupRestore) run(ctx context.Context, s session, name, source string)
 		s.note("Any cells that the backup lacks stay as they are. A restored timer may mail them again, and what they have sent to restored cells since the backup is undone there.")
 	}
 	write := func(to admin.Transfer) error {
+		receipts, err := archive.ReceiptsOf(ctx, b)
+		if len(receipts) > 0 && err == nil {
+			err = to.AddReceipts(ctx, receipts)
+		}
+		if err != nil {
+			return fmt.Errorf("restoring the receipts of imports: %w", err)
+		}
 		return showShare(s.cmd, "restoring", func(progress backup.Progress) error { return archive.Restore(ctx, b, layout, to, r.replace, progress) })
 	}
 	if err := r.whileHeld(ctx, name, transfer, b, write); err != nil {

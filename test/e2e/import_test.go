@@ -11,7 +11,6 @@ import (
 
 	"sluice.dev/sluice/internal/bench/rig"
 	"sluice.dev/sluice/internal/bench/testcluster"
-	"sluice.dev/sluice/internal/testkit"
 )
 
 const atUserVersion = 60
@@ -104,7 +103,7 @@ func TestARepeatedImportLeavesCellsThatWereDeletedSince(t *testing.T) {
 	s.says(importing+" --replace --key again", 0, "4 cells were imported\n")
 }
 
-func TestK2_17ARestoredFleetLeavesADeletedCell(t *testing.T) {
+func TestARestoredFleetLeavesADeletedCell(t *testing.T) {
 	s, folder, backups := startShelf(t, ""), t.TempDir(), t.TempDir()
 	s.Run("cell", "export", fleet, "shelf-0", filepath.Join(folder, "deleted.db"))
 	s.Run("fleet", "import", fleet, folder)
@@ -114,6 +113,8 @@ func TestK2_17ARestoredFleetLeavesADeletedCell(t *testing.T) {
 	s.Apply("name: copy")
 	s.Run("deploy", "copy", testcluster.Program(t, "./test/e2e/testdata/shelf", ""), "--wait")
 	s.Run("backup", "restore", "copy", backups)
-	s.Run("fleet", "import", "copy", folder)
-	testkit.KnownIssue(t, strings.Contains(s.Run("cell", "list", "copy"), "deleted"), "the cell has come back")
+	s.says("fleet import copy "+folder, 0, "deleted: left as it is")
+	if listed := s.Run("cell", "list", "copy"); strings.Contains(listed, "deleted") {
+		t.Errorf("the cell has come back:\n%s", listed)
+	}
 }

@@ -212,6 +212,7 @@ func parseRangeWrite(r *http.Request) rangeWrite {
 func (s *server) mountBackup() {
 	s.mountBackupMail()
 	s.mountBackupLoad()
+	s.mountBackupReceipts()
 	serve(s, GetLayout, looks(Admin), s.layout)
 	serve(s, restoreMark, looks(Admin), s.restoreMark)
 	serveStream(s, readRangePath, touches(Admin, "backup create"), func(ctx context.Context, r rangeRead, w io.Writer) error {

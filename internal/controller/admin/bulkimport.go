@@ -59,7 +59,7 @@ func (b *Bulk) Import(ctx context.Context, given []CellFile, options ImportOptio
 
 // offer returns the files that a range's holder needs, and a page for the others.
 func (b *Bulk) offer(ctx context.Context, span keyspace.Range, files []markedFile, options ImportOptions) (needed []markedFile, others cellops.Page, err error) {
-	order, read := cellops.Offer{Range: span, Files: map[string]cellops.Mark{}, Replace: options.Replace}, map[string]markedFile{}
+	order, read := cellops.Offer{Range: span, Files: map[string]cellops.Mark{}, Replace: options.Replace, Key: b.transfer.key}, map[string]markedFile{}
 	for _, f := range files {
 		if f.print, f.bytes, err = f.read(options.Key, func([]byte) error { return ctx.Err() }); err != nil {
 			others.Cells = append(others.Cells, cellops.CellOutcome{Cell: f.Cell, Failure: err.Error()})

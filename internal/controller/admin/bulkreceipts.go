@@ -5,7 +5,11 @@ import (
 	"context"
 	"io"
 	"maps"
+	"slices"
+	"sync"
 	"time"
+
+	"golang.org/x/sync/errgroup"
 
 	"sluice.dev/sluice/internal/base/bucket"
 	"sluice.dev/sluice/internal/base/record"
@@ -14,6 +18,7 @@ import (
 	"sluice.dev/sluice/internal/protocol/cellops"
 	"sluice.dev/sluice/internal/protocol/cluster"
 	"sluice.dev/sluice/internal/protocol/fleet"
+	"sluice.dev/sluice/internal/protocol/purge"
 )
 
 // This file has the server's part of `fleet import`. It passes each call on to its range's holder, and keeps the receipts.
@@ -21,7 +26,13 @@ import (
 // receiptPatience is how long the server goes on saving receipts for a client that has left.
 const receiptPatience = 30 * time.Second
 
-const receiptsDamaged = "the fleet's record of earlier imports is damaged, so the cell may have had this file: use `sluice cell import`"
+// parallelHistories is how many cells' histories one offer reads at once.
+const parallelHistories = 8
+
+const (
+	receiptsDamaged  = "the fleet's record of earlier imports is damaged, so the cell may have had this file: use `sluice cell import`"
+	mayHaveForgotten = "an interrupted import may have given the cell this file, and it may have been deleted or replaced since: a new --key imports it all the same"
+)
 
 func (s *server) receiptsOf(f fleet.Fleet) imported.Receipts {
 	return imported.Receipts{Store: record.Store{Bucket: bucket.Within(s.Bucket, cluster.DataPrefix(f.ID)), Clock: s.store.Clock}}
@@ -43,11 +54,57 @@ func (s *server) offerFiles(ctx context.Context, c bulkCall[cellops.Offer], w io
 			wanted[cell.Cell] = c.Order.Files[cell.Cell]
 		}
 	}
-	answers, err := s.receiptsOf(f).Find(ctx, wanted)
+	now := imported.Attempt{Command: c.Order.Key, At: s.now().Unix()}
+	answers, begun, err := s.receiptsOf(f).Find(ctx, wanted, now)
 	if err != nil {
 		return err
 	}
-	return withReceipts(page, answers).Send(w)
+	unsent, err := s.neverSent(ctx, f, c, begun)
+	if err != nil {
+		return err
+	}
+	for _, cell := range unsent {
+		answers[cell] = imported.No
+	}
+	page, needed := withReceipts(page, answers), imported.Files{}
+	for _, cell := range page.Cells {
+		if cell.Failure == "" {
+			needed[cell.Cell] = c.Order.Files[cell.Cell]
+		}
+	}
+	if err := s.receiptsOf(f).Begin(ctx, needed, now); err != nil {
+		return err
+	}
+	return page.Send(w)
+}
+
+// neverSent is given the second in which each cell's file was begun. It returns the cells whose histories show that they have not had theirs.
+func (s *server) neverSent(ctx context.Context, f fleet.Fleet, c bulkCall[cellops.Offer], begun map[string]int64) (cells []string, _ error) {
+	if len(begun) == 0 {
+		return nil, nil
+	}
+	var mu sync.Mutex
+	err := s.atRange(ctx, c.Fleet, c.Pin, c.Order.Range, func(ctx context.Context, n cellops.Node) error {
+		group, ctx := errgroup.WithContext(ctx)
+		group.SetLimit(parallelHistories)
+		for cell, since := range begun {
+			group.Go(func() error {
+				history, err := n.History(ctx, cell)
+				if err != nil {
+					return err
+				}
+				purged, err := purge.Last(ctx, s.receiptsOf(f).Store, cellops.IDOf(cell).Check)
+				mu.Lock()
+				defer mu.Unlock()
+				if !imported.MayHaveForgotten(history, purged, since) {
+					cells = append(cells, cell)
+				}
+				return err
+			})
+		}
+		return group.Wait()
+	})
+	return cells, err
 }
 
 func withReceipts(page cellops.Page, answers map[string]imported.Answer) cellops.Page {
@@ -58,6 +115,8 @@ func withReceipts(page cellops.Page, answers map[string]imported.Answer) cellops
 			page.Had, page.Forgotten = page.Had+1, append(page.Forgotten, cell.Cell)
 		case imported.Unknown:
 			kept = append(kept, cellops.CellOutcome{Cell: cell.Cell, Failure: receiptsDamaged})
+		case imported.Maybe:
+			kept = append(kept, cellops.CellOutcome{Cell: cell.Cell, Failure: mayHaveForgotten})
 		case imported.No:
 			kept = append(kept, cell)
 		}
@@ -101,6 +160,13 @@ func (s *server) importFiles(ctx context.Context, c bulkCall[fileStream], parcel
 		_, _ = s.askCells(ctx, f, bulkCall[cellops.Offer]{c.Ref, c.Pin, cellops.Offer{Range: c.Order.span, Files: sent}})
 	}
 	if err = cmp.Or(err, s.receiptsOf(f).Save(ctx, unnamed(sent, page))); err != nil {
+		return err
+	}
+	refused := maps.Clone(sent)
+	maps.DeleteFunc(refused, func(name string, _ cellops.Mark) bool {
+		return !slices.ContainsFunc(page.Cells, func(cell cellops.CellOutcome) bool { return cell.Cell == name })
+	})
+	if err := s.receiptsOf(f).Refused(ctx, refused, c.Order.terms.Key); err != nil {
 		return err
 	}
 	return page.Send(w)

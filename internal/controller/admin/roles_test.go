@@ -38,7 +38,7 @@ var leastRole = map[string]Role{
 	string(Diff): Admin, string(DiffCell): Admin,
 	string(PurgeCell): Admin, string(purgeProgress): Viewer,
 	string(PlanRestore): Admin, string(WatchRestore): Admin, string(Restores): Admin, listPlanPath: Admin, listOutcomePath: Admin, string(PlanUndo): Deployer,
-	string(GetLayout): Admin, string(restoreMark): Admin, readRangePath: Admin, writeRangePath: Admin,
+	string(GetLayout): Admin, string(restoreMark): Admin, readRangePath: Admin, writeRangePath: Admin, readReceiptsPath: Admin, writeReceiptsPath: Admin,
 	string(SurveyDamage): Admin, string(GetLoss): Admin, string(GiveUpLog): Admin, repairRangePath: Admin, compareLettersPath: Admin,
 	weighPath: Admin, queryRangePath: Admin, mailRangePath: Admin, offerFilesPath: Admin, importFilesPath: Admin,
 	string(surveyMail): Admin, string(pauseMail): Admin, string(beginLoad): Admin, string(endLoad): Admin, string(CancelLoad): Admin,

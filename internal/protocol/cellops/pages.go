@@ -94,6 +94,8 @@ type Offer struct {
 	Range   keyspace.Range  `json:"range"`
 	Files   map[string]Mark `json:"files"`
 	Replace bool            `json:"replace,omitempty"`
+	// Key is the one of the ImportTerms under which the files will come. Only the leader reads it.
+	Key string `json:"key,omitempty"`
 }
 
 // Occupied is the Failure of a cell that would need its file if the offer were to Replace.

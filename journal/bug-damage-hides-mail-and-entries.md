@@ -15,4 +15,4 @@ Nothing readable says whether it had come, and to drop it could lose it. `TestK1
 
 **Tests.** `TestARestoreListsACellWhoseMailDamageHides` and `TestAGapStandsForEntriesThatWaitedInADamagedCell`.
 
-**Later.** [One rule for damage](damage-and-repair.md) proves that the second delivery cannot be avoided. `fleet letters` names the letters, and none is delivered again.
+**Later.** [One rule for damage](damage-and-repair.md) proves that the second delivery cannot be avoided. `fleet letters` names the letters, and a restore delivers them again.

@@ -94,12 +94,19 @@ It is read last, so a letter on its way raises no alarm and mail need not be hel
 
 The price is that it cannot tell why a cell has forgotten a letter. One from before a deletion or an earlier restore is listed too.
 
+## A restore delivers them again
+
+A restore of a damaged cell holds its mail, and already owed it the letters of the senders that its target knew. The others were lost. Now every range is asked for its cells that have moved mail since the target, and only those are read.
+
+The first idea was to use the claims above. But a sender also records what it delivered to an earlier cell of that name, which was then deleted, and those letters would come to the new one.
+So what is owed is the sender's path, less what it had delivered when the target ended. The usual rounds do the rest. The cell's `unknown` entry stays, for the letters that it had sent, and for senders that are damaged, deleted or on a node of 0.5.0.
+
 ## What was planned and not done
 
 **Refusing `cell delete` and `cell import --replace` on a damaged cell.** The manual of 0.5.0 tells operators to use them, and they now give nothing up: the old packs stay until they are put back, are repaired or have expired. So they still work.
 The checks in `Content.doubt` stay too. They also guard a file that SQLite cannot open, which is no damage of the store, and which no record lists.
 
-**Delivering lost letters again.** A repair [names them](#naming-the-letters), and delivers only those that still wait in their senders. To put the others back in order, no letter may reach the cell between its overwriting and the settling,
+**Delivering lost letters again after a repair.** A repair [names them](#naming-the-letters), and delivers only those that still wait in their senders. To put the others back in order, no letter may reach the cell between its overwriting and the settling,
 and that takes a restore's saved plan and holds, across a change of leader. That is what is left of K1.10.
 
 **Putting a pack back from a warm copy.** Only the holder's own disk is used. A warm copy helps if a node on its host takes the range.

@@ -305,7 +305,9 @@ func (j *job) showProgress(r fleet.Restore, p restore.Progress) {
 // settle runs once no node will restore another cell.
 func (j *job) settle(ctx context.Context, r fleet.Restore) (fleet.Restore, error) {
 	each := j.each(j.explain)
-	breaks, settled, err := mail.Settle(ctx, each, j.id, mailPlan(r.RestoreRequest, j.moves))
+	plan := mailPlan(r.RestoreRequest, j.moves)
+	plan.Stranded = j.Fleet.Nodes().Stranded
+	breaks, settled, err := mail.Settle(ctx, each, j.id, plan)
 	if err != nil {
 		return r, fmt.Errorf("its mail is not settled: %w", err)
 	}

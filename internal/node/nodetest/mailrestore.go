@@ -74,6 +74,9 @@ func (r *MailRestore) Rounds(preview bool) (listed []string) {
 			r.Meanwhile()
 		}
 	}
+	if !preview {
+		letters.AddSenders(changes, Must(r.Settler.Senders(ctx, letters.SendersOrder{Scope: scope, Recipients: letters.HiddenRecipients(changes)})).Sent)
+	}
 	pairs, breaks := letters.Join(changes, r.ToOneTime)
 	for i, pair := range pairs {
 		var target cellops.Position

@@ -65,6 +65,7 @@ func NewSettler(k *kernel.Live, m *mail.Service, holds *hold.Holds, purger *purg
 func (st *Settler) Mount(mux *http.ServeMux) {
 	rpc.Handle(mux, letters.ChangesPath, st.Changes)
 	rpc.Handle(mux, letters.LocatePath, st.Locate)
+	rpc.Handle(mux, letters.SendersPath, st.Senders)
 	rpc.Handle(mux, letters.HadPath, st.Had)
 	rpc.Handle(mux, letters.SettlePath, st.Settle)
 	rpc.Handle(mux, letters.ClaimsPath, st.Claims)

@@ -17,11 +17,44 @@ func TestARestoreListsACellWhoseMailDamageHides(t *testing.T) {
 		w.Expect(w.Script("a", `INSERT INTO log VALUES ('first')`), "200")
 		then := Moment()
 		w.Expect(w.Mailing("a", "b extra"), "200")
-		w.Expect(w.Mailing("c", "a missing"), "200")
+		w.Expect(w.Mailing("c", "a lost"), "200")
 		w.ExpectLog(Archived, "b", "a:extra")
 		w.Damage("a")
 		w.PlanMail(BackTo(then), "a").Run("unknown a>a 0-0")
-		w.ExpectLog(time.Second, "a", "first")
+		w.ExpectLog(time.Minute, "a", "first c:lost")
+	})
+}
+
+// c's first letter went to a cell that was deleted so long ago that the target knows nothing of c.
+func TestOnlyTheLettersThatADamagedStateHadAreDeliveredAgain(t *testing.T) {
+	InWorld(t, Mailer(nil), func(t *testing.T, w *World) {
+		w.Expect(w.Mailing("c", "a 1"), "200")
+		w.ExpectLog(Archived, "a", "c:1")
+		Check(w.Operator.Delete(t.Context(), cellops.Deletion{Cell: "a"}))
+		time.Sleep(Forgotten)
+		w.Expect(w.Script("a", `INSERT INTO log VALUES ('anew')`), "200")
+		then := Moment()
+		w.Expect(w.Mailing("c", "a 2"), "200")
+		w.ExpectLog(Archived, "a", "anew c:2")
+		w.Expect(w.Mailing("c", "a 3"), "200")
+		w.ExpectLog(time.Second, "a", "anew c:2 c:3")
+		w.Damage("a")
+		w.Expect(w.Mailing("c", "a 4"), "200")
+		w.PlanMail(BackTo(then), "a").Run("unknown a>a 0-0")
+		w.ExpectLog(time.Minute, "a", "anew c:2 c:3 c:4")
+	})
+}
+
+func TestADamagedCellThatGoesBackWithItsSenderGetsNoUndoneLetter(t *testing.T) {
+	InWorld(t, Mailer(nil), func(_ *testing.T, w *World) {
+		w.Expect(w.Script("a", `INSERT INTO log VALUES ('first')`), "200")
+		w.Expect(w.Script("c", `INSERT INTO log VALUES ('first')`), "200")
+		then := Moment()
+		w.Expect(w.Mailing("c", "a undone"), "200")
+		w.ExpectLog(Archived, "a", "first c:undone")
+		w.Damage("a")
+		w.PlanMail(BackTo(then), "a", "c").Run("unknown a>a 0-0")
+		w.ExpectLog(time.Minute, "a", "first")
 	})
 }
 

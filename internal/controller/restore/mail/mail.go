@@ -1,6 +1,6 @@
 // Package mail settles the letters between cells after a restore. It asks the nodes in three rounds, and package letters decides.
 //
-//  1. The holders of the restored cells say how each cell's records of its mail change.
+//  1. The holders of the restored cells say how each cell's records of its mail change. If damage hides that, all cells are asked what they have sent it.
 //  2. The holders of the recipients say what those have had.
 //  3. The holders of the senders queue the letters that are owed, and say which cannot be set right.
 //
@@ -43,6 +43,8 @@ type Plan struct {
 	Moves []letters.Move
 	// ToOneTime says that all the cells go back to the same time.
 	ToOneTime bool
+	// Stranded has the ranges that no node can serve. No sender is looked for in those.
+	Stranded cellops.Damaged
 }
 
 // Preview returns the letters that a plan would leave missing or extra if it were carried out now. It changes nothing.
@@ -74,6 +76,13 @@ func (r rounds) run(ctx context.Context, plan Plan) (_ []letters.Break, cells in
 		}
 	}
 	letters.Locate(changes, r.locate(ctx, letters.Unlocated(changes)))
+	if !r.scope.Preview { // This may read every cell, and a preview has letters.Hidden in its place.
+		sent, err := r.askSenders(ctx, letters.HiddenRecipients(changes), plan.Stranded)
+		if err != nil {
+			return nil, 0, fmt.Errorf("looking for the senders of damaged cells: %w", err)
+		}
+		letters.AddSenders(changes, sent)
+	}
 	pairs, breaks := letters.Join(changes, plan.ToOneTime)
 	moves := map[cellops.CellID]letters.Move{}
 	for _, m := range plan.Moves {

@@ -62,6 +62,22 @@ func TestAFileThatChangesNoSettingRollsNothingBack(t *testing.T) {
 	}
 }
 
+func TestAChangeForTheLiveProgramBringsNoReplacedSecretBack(t *testing.T) {
+	w := newWorld(t)
+	w.deployAnother()
+	setKey := func(value string, on fleet.On) error {
+		_, err := send(w, Secrets, fleet.Edit{Set: map[string]string{"KEY": value}})(fleet.Order{On: on})
+		return err
+	}
+	w.must(setKey("new", fleet.OnNewest))
+	for way, change := range waysToChangeSettings(w) {
+		if _, err := change(fleet.Order{On: fleet.OnLive}); statusOf(err) != http.StatusConflict || !strings.Contains(err.Error(), "KEY") || w.fleet("notes").Newest().Number != 3 {
+			t.Errorf("%s: %v", way, err)
+		}
+	}
+	w.must(setKey("new", fleet.OnLive))
+}
+
 func TestAChangeForTheLiveProgramHasARollbacksTrial(t *testing.T) {
 	for _, way := range []string{"apply", "env", "secret"} {
 		w := newWorld(t)

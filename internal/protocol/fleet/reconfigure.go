@@ -2,6 +2,7 @@ package fleet
 
 import (
 	"slices"
+	"strings"
 	"time"
 )
 
@@ -53,10 +54,16 @@ func (o Order) Reconfigure(f Fleet, now time.Time, change func(Fleet) (Fleet, er
 		if next, err = change(base); err != nil {
 			return f, err
 		}
+		// A key that has been replaced must not come back unsaid.
+		setAnew := base.Config.secretDifferences(next.Config)
+		undone := slices.DeleteFunc(slices.Clone(back.SecretsChanged), func(name string) bool { return slices.Contains(setAnew, name) })
 		switch live, apart := f.liveApart(); {
 		case next.Newest().Number != base.Newest().Number && apart && o.On == "":
 			return f, conflict("release %d has another program than release %d, the last to reach every cell: "+
 				"add --on live to go back to that with this change, or --on newest to release the two together", f.Newest().Number, live.Number)
+		case next.Newest().Number != base.Newest().Number && len(undone) > 0:
+			return f, conflict("going back to release %d would undo the unfinished change of %s: run `sluice rollback %s --to %[1]d` first, and set that again",
+				back.Target, strings.Join(undone, ", "), f.Name)
 		case next.Newest().Number != base.Newest().Number:
 			next.Releases = slices.Clone(next.Releases)
 			next.Releases[len(next.Releases)-1].Urgent = o.Urgent

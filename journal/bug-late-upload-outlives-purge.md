@@ -29,4 +29,7 @@ The write would have to be refused, or to be unreadable. A first draft said that
 
 So no fix exists while commits are in format 3 and such programs run. It is listed among the limits that another design could lift.
 
+A third reader (a model) checked this against older data. The two runs differ in no stored byte, so the first half holds for any format. Formats 1 and 2 are in the clear too, so the second half holds for them, and sweeps go by keys, whatever an object's format.
+The manual had left out the janitor's five minutes, and now has them.
+
 **Test.** `TestAnUploadThatLandsAfterItsPurgeStaysNoLongerThanItWasLate`, in `internal/node/purging`.

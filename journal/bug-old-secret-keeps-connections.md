@@ -37,4 +37,6 @@ An order can copy a parent's secrets just before they are sealed anew. So each o
 **No fix for what was copied.** Whoever has the old file and a record from before the rotation computes the secret from those two alone, so nothing that the cluster does afterwards can prevent it. The old file also let them read that record.
 The same holds for the keys of the samples that were stored by then. The new file keeps the old vault key, so that an older copy of the store can still be served.
 
+A second reader (a model) looked for sealed values that the rotation misses, and found none. The manual did not say that the old file also opens the samples of an earlier copy, and now does.
+
 **Tests.** `TestRekeyingKeepsWhichSecretsAreEqual`, and on real processes `TestARotationSealsFleetsSecretsAnewAndRestartsNothing`.

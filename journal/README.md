@@ -115,7 +115,9 @@ when it was written. [The manual](../README.md#documentation) describes the prod
 | entry | in part replaced by |
 | --- | --- |
 | [A judge that compares like with like](judge.md) |  |
-| [What counts against a release](misplaced-blame.md) |  |
+| [What counts against a release](misplaced-blame.md) | [blame-by-comparison](blame-by-comparison.md) |
+| [Blame only by comparison](blame-by-comparison.md) |  |
+| [Accepting one path, and replaying a sample](accept-less-and-replay.md) |  |
 | [Refusals are evidence](refusals.md) | [a-flood-after-a-rollout](a-flood-after-a-rollout.md) |
 | [A flood that follows a rollout](a-flood-after-a-rollout.md) |  |
 | [Harm that a release does without failing a call](harm-that-shows-elsewhere.md) |  |

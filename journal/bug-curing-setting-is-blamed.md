@@ -1,6 +1,6 @@
 # A setting that cures a fault is blamed for it
 
-**Found by** an independent tester (a model), as a lead. It is still open, and `TestK2_11ASettingThatCuresItsProgramGoesOn` shows one way.
+**Found by** an independent tester (a model), as a lead. It was [mended later](blame-by-comparison.md).
 
 **Cause.** With `--rollback-on-failure`, a verdict in a program's minute is on all its releases. That includes a later change of settings which is doing well at its canary. The fleet goes back to the program before.
 

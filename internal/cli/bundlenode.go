@@ -53,6 +53,7 @@ func startGuests(config launch.Config) (*guest.Runtime, error) {
 			return launch.GuestOf(files)
 		},
 	}
+	guests.Inspected = launch.Inspected()
 	if config.Confined {
 		guests.Dial = node.Dial
 	}

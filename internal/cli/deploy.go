@@ -119,6 +119,9 @@ func deployCommand(g *globals) *cobra.Command {
 		for _, route := range order.Accept {
 			content = append(content, route)
 		}
+		if len(order.AcceptPaths) > 0 {
+			content = append(content, order.AcceptPaths)
+		}
 		receipt, err := admin.Deploy.Call(ctx, s.Client, change.Keyed(string(key), content...))
 		if err != nil {
 			return err

@@ -23,7 +23,8 @@ import (
 
 func devCommand(g *globals) *cobra.Command {
 	o := dev.Options{Log: os.Stderr}
-	var feedURL string
+	var feedURL, replayDir string
+	var inspect bool
 	cmd := &cobra.Command{
 		Use: "dev [DIR]", Short: "Run a cluster and the app in DIR, and deploy it again on each save", Args: cobra.MaximumNArgs(1),
 		RunE: func(cmd *cobra.Command, args []string) (err error) {
@@ -34,6 +35,11 @@ func devCommand(g *globals) *cobra.Command {
 			}
 			if _, err := os.ReadDir(o.App); err != nil {
 				return badInput("%w", err)
+			}
+			if cmd.Flags().Changed("replay") {
+				return replaySamples(cmd, g, o.App, replayDir, inspect)
+			} else if inspect {
+				return badInput("--inspect goes with --replay")
 			}
 			o.Dir = filepath.Join(o.App, devDir)
 			if o.Once {
@@ -59,7 +65,10 @@ func devCommand(g *globals) *cobra.Command {
 	cmd.Flags().StringVar(&o.Listen, "listen", "127.0.0.1:8080", "the gateway's `address`; port 0 picks a free one")
 	cmd.Flags().BoolVar(&o.Once, "test", false, "for tests: deploy once, on a free port and with temporary data, and stop when standard input ends")
 	cmd.Flags().StringVar(&feedURL, "feed", "", "the `URL` that takes the feed; by default the fleet file's, if that is on this machine")
-	cmd.MarkFlagsMutuallyExclusive("listen", "test")
+	cmd.Flags().StringVar(&replayDir, "replay", "", "only run the samples that rollout diff has saved in this `folder`, and exit 1 if any differs from the old release")
+	cmd.Flags().BoolVar(&inspect, "inspect", false, "with --replay: wait for a debugger, and set no time limit")
+	cmd.MarkFlagsMutuallyExclusive("listen", "test", "replay")
+	cmd.MarkFlagsMutuallyExclusive("feed", "replay")
 	return cmd
 }
 

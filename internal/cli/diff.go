@@ -37,7 +37,7 @@ func diffCommand(g *globals) *cobra.Command {
 				return fmt.Errorf("save sample %d: %w", i+1, err)
 			}
 		}
-		s.note("samples saved in %s: %d. They have users' data and credentials, which no purge reaches.", dir, len(found.Examples))
+		s.note("samples saved in %s: %d. They have users' data and credentials, which no purge reaches. `sluice dev --replay %[1]s` runs them on your app.", dir, len(found.Examples))
 		return nil
 	})
 	cmd.Flags().StringVar(&dir, "save", "", "also write each sample and its cell into this new `folder`")
@@ -59,10 +59,12 @@ func saveExample(ctx context.Context, s session, fleet string, e samples.Example
 	if err := os.MkdirAll(dir, 0o700); err != nil {
 		return err
 	}
-	if err := os.WriteFile(filepath.Join(dir, "sample.json"), append(text, '\n'), 0o600); err != nil {
-		return err
+	for name, data := range map[string][]byte{samples.ExampleFile: append(text, '\n'), samples.CellFile: cell.File, samples.ReplayFile: cell.Replay} {
+		if err := os.WriteFile(filepath.Join(dir, name), data, 0o600); err != nil {
+			return err
+		}
 	}
-	return os.WriteFile(filepath.Join(dir, "cell.db"), cell.File, 0o600)
+	return nil
 }
 
 func printExamples(w io.Writer, found admin.Examples) {

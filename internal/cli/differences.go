@@ -5,6 +5,7 @@ import (
 	"context"
 	"fmt"
 	"io"
+	"strings"
 
 	"github.com/spf13/cobra"
 
@@ -25,6 +26,7 @@ func (f *acceptFlag) add(cmd *cobra.Command, usage string) {
 // addUnusedAccept is for a command whose release is never compared, so that a script can give every release the same flags.
 func addUnusedAccept(cmd *cobra.Command, release string) {
 	new(acceptFlag).add(cmd, "changes nothing, since "+release+" never waits for a difference on any `route`")
+	new(acceptPathFlag).add(cmd, "changes nothing either, at any")
 }
 
 func (f *acceptFlag) Set(route string) error {
@@ -36,22 +38,54 @@ func (*acceptFlag) String() string { return "" }
 
 func (*acceptFlag) Type() string { return "route" }
 
+// acceptPathFlag is single paths whose differences are accepted.
+type acceptPathFlag fleet.Paths
+
+func (f *acceptPathFlag) add(cmd *cobra.Command, usage string) {
+	cmd.Flags().Var(f, "accept-path", usage+" `ROUTE=PATH`; may be repeated")
+}
+
+func (f *acceptPathFlag) Set(path string) error {
+	*f = append(*f, path)
+	return fleet.Paths(*f).Check()
+}
+
+func (*acceptPathFlag) String() string { return "" }
+
+func (*acceptPathFlag) Type() string { return "path" }
+
 func acceptCommand(g *globals) *cobra.Command {
 	var o ordering
-	return o.addFlags(clientCommand(g, "accept FLEET", "Let a release go on that differs from the old one", func(ctx context.Context, s session, args []string) error {
+	cmd := clientCommand(g, "accept FLEET", "Let a release go on that differs from the old one", func(ctx context.Context, s session, args []string) error {
 		order, status, err := o.forRollout(ctx, s, args[0])
 		if err != nil {
 			return err
 		}
 		what := fmt.Sprintf("the differences of release %d", order.Seen.Release)
+		if len(order.AcceptPaths) > 0 {
+			what += " at " + printable(strings.Join(order.AcceptPaths, ", "))
+		}
 		if err := steer(ctx, s, admin.Accept, args[0], order, "accepted "+what, "already accepted "+what); err != nil {
 			return err
 		}
-		if c := status.Rollout.Comparison; c != nil && c.Unaccepted > 0 && !s.json {
-			printDifferences(s.cmd.OutOrStdout(), c.Accepting(fleet.Routes{fleet.AllRoutes}))
+		c := status.Rollout.Comparison
+		if c == nil || c.Unaccepted == 0 {
+			return nil
+		}
+		left := c.Accepting(fleet.Routes{fleet.AllRoutes})
+		if len(order.AcceptPaths) > 0 {
+			left = c.AcceptingPaths(order.AcceptPaths)
+		}
+		if !s.json {
+			printDifferences(s.cmd.OutOrStdout(), left)
+		}
+		if left.Unaccepted > 0 {
+			s.note("Release %d still waits. Differences that nobody has accepted: %d.", order.Seen.Release, left.Unaccepted)
 		}
 		return nil
-	}))
+	})
+	o.paths.add(cmd, "accept only the differences at this")
+	return o.addFlags(cmd)
 }
 
 // acceptAdvice names the release, so that the command accepts no later one's differences.

@@ -19,6 +19,7 @@ type ordering struct {
 	release releaseFlag
 	force   bool
 	accept  acceptFlag
+	paths   acceptPathFlag
 	on      onFlag
 	urgent  bool
 }
@@ -36,6 +37,7 @@ func (o *ordering) addFlags(cmd *cobra.Command) *cobra.Command {
 // addForce adds the flags of an order that may make a release.
 func (o *ordering) addForce(cmd *cobra.Command) *cobra.Command {
 	o.accept.add(cmd, "accept differences from the old release on this `route`, or on all; may be repeated")
+	o.paths.add(cmd, "accept differences from the old release at this")
 	cmd.Flags().BoolVar(&o.force, "force", false, "release again a program or settings that stand judged bad, or migrations that disagree with those applied")
 	return cmd
 }
@@ -88,7 +90,7 @@ func (o *ordering) stated(id string) fleet.Order {
 }
 
 func (o *ordering) about(seen fleet.Seen) fleet.Order {
-	return fleet.Order{Seen: seen, Force: o.force, Accept: fleet.Routes(o.accept), On: fleet.On(o.on), Urgent: o.urgent}
+	return fleet.Order{Seen: seen, Force: o.force, Accept: fleet.Routes(o.accept), AcceptPaths: fleet.Paths(o.paths), On: fleet.On(o.on), Urgent: o.urgent}
 }
 
 // forDeletion returns the fleet to delete.

@@ -34,6 +34,12 @@ type comparisons struct {
 	rounds map[*node]round
 	// accepted has the releases whose differences the operator has seen and accepted.
 	accepted map[int]bool
+	// exiting is a program whose sealed processes exit as they start.
+	exiting string
+}
+
+func newComparisons() *comparisons {
+	return &comparisons{sealed: map[string]string{}, refusals: map[string]error{}, rounds: map[*node]round{}, accepted: map[int]bool{}}
 }
 
 // round is a model of a holder's work with one set.
@@ -56,6 +62,8 @@ func (c *controlled) sealer(from *world.Process) func(context.Context, string, h
 					delete(c.compared.sealed, name)
 				} else if program, known := c.compared.sealed[name]; known && program == "" {
 					sealed.Exit, sealed.Dismissed = "its fleet has purged a cell", true
+				} else if o.Digest == c.compared.exiting {
+					sealed.Exit = "exit status 1"
 				} else if err = cmp.Or(err, c.compared.refusals[addr]); err == nil {
 					c.compared.sealed[name] = o.Digest
 				}
@@ -110,11 +118,17 @@ func (s *simulation) uncompared(was, is lease.Lease) (err error) {
 	}
 	differs := len(found.Differences) > 0 || differ(from.Digest, to.Digest) && f.Progress.Verdict(from.Number) == ""
 	s.set(func() {
-		if differs && !to.Urgent && !to.Accept.Has(readRoute) && !s.compared.accepted[to.Number] {
+		if differs && !to.Urgent && !to.Accept.Has(readRoute) && !s.compared.isAccepted(f, to) {
 			err = fmt.Errorf("release %d took range %s, and nobody has accepted its differences", to.Number, is.Range)
 		}
 	})
 	return err
+}
+
+// isAccepted reports whether the operator has accepted a release's differences, or those of its program since that began to roll out.
+func (c *comparisons) isAccepted(f fleet.Fleet, r fleet.Release) bool {
+	earlier, known := f.Release(r.Number - 1)
+	return c.accepted[r.Number] || known && earlier.Digest == r.Digest && !f.Progress.Reached(earlier.Number) && c.isAccepted(f, earlier)
 }
 
 // runCompared is one seeded run in which releases differ, leaders die, and the operator accepts some differences and not others.
@@ -132,7 +146,7 @@ func runHindered(s *simulation) error {
 }
 
 func runReviewing(s *simulation, act func(*operator, fleet.Policy)) error {
-	s.compared = &comparisons{sealed: map[string]string{}, refusals: map[string]error{}, rounds: map[*node]round{}, accepted: map[int]bool{}}
+	s.compared = newComparisons()
 	s.set(func() { s.rate = 50 })
 	c, policy := newOperator(s, 5), fleet.DefaultSpec().Rollout
 	policy.Rehearse = between(c.random, 200*time.Millisecond, 2*time.Second)

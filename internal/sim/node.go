@@ -57,7 +57,7 @@ func (s *simulation) startNode(name, host string, release int) *node {
 
 // runNode is the life of a node's process.
 func (s *simulation) runNode(n *node, prefix, program string) {
-	if program == unready || clock.Sleep(n.Context(), n, s.pace.start) != nil || s.compute(n, s.pace.work) != nil {
+	if program == unready || clock.Sleep(n.Context(), n, s.pace.start) != nil || s.compute(n, s.workToStart(program)) != nil {
 		return
 	}
 	if program == abort {

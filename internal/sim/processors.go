@@ -26,3 +26,13 @@ func (s *simulation) compute(n *node, work time.Duration) error {
 	}
 	return nil
 }
+
+// spinning is a program that computes for an hour as it starts.
+const spinning = "spinning"
+
+func (s *simulation) workToStart(program string) time.Duration {
+	if program == spinning {
+		return time.Hour
+	}
+	return s.pace.work
+}

@@ -7,7 +7,6 @@ import (
 	"time"
 
 	"sluice.dev/sluice/internal/protocol/fleet"
-	"sluice.dev/sluice/internal/testkit"
 )
 
 func init() {
@@ -17,7 +16,7 @@ func init() {
 	}{
 		{removal{"a release must start again for its cells", " && !strandsItsCells(f)", ""}, "TestACanaryThatNoLongerStartsGetsAVerdict"},
 		{removal{"a canary gets another start after an outage", "untried := ", "untried := false && "}, "TestACanaryGetsAnotherStartOnceTheOldReleaseStartsAgain"},
-		{removal{"a failure to start that the old release shares is no verdict", " && !shared", " && (shared || true)"}, "TestACanaryIsNotBlamedForStartsThatOthersExplain"},
+		{removal{"a failure to start is a verdict only where the old release starts", "d.ControlHasStarted(failing) && ", ""}, "TestAnOutageThatOnlyACanarysStartsMeetIsNoVerdict"},
 	} {
 		mutants, scripted[m.safeguard] = append(mutants, m.removal), m.foundBy
 	}
@@ -106,7 +105,7 @@ func TestACanaryGetsAnotherStartOnceTheOldReleaseStartsAgain(t *testing.T) {
 	}
 }
 
-func TestK2_7AnOutageThatOnlyACanarysStartsMeetIsNoVerdict(t *testing.T) {
+func TestAnOutageThatOnlyACanarysStartsMeetIsNoVerdict(t *testing.T) {
 	var verdict string
 	scenario(t, 3, func(b *testbed) {
 		b.watchACanary()
@@ -115,5 +114,7 @@ func TestK2_7AnOutageThatOnlyACanarysStartsMeetIsNoVerdict(t *testing.T) {
 		b.Run(time.Minute)
 		verdict = b.status("notes").Verdict
 	})
-	testkit.KnownIssue(t, verdict != "", "no release can start, and the canary's verdict is %q", verdict)
+	if verdict != "" {
+		t.Errorf("no release can start, and the canary's verdict is %q", verdict)
+	}
 }

@@ -74,8 +74,8 @@ func TestAReleaseThatSpinsAtItsStartIsNeverReady(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			scenario(t, 1, func(b *testbed) {
 				b.serve(1, "watch: 0s, rehearse: 0s")
-				b.pace.work, b.pace.cores = time.Hour, c.cores
-				b.deploy("other", fleet.Options{})
+				b.pace.cores = c.cores
+				b.deploy(spinning, fleet.Options{})
 				if took := b.await("verdict", c.most, func() bool { return strings.HasPrefix(b.status("notes").Verdict, "never ready") }); took < c.least {
 					t.Errorf("the verdict came after %s", took)
 				}

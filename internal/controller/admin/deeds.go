@@ -66,6 +66,9 @@ func (c Change[T]) detail() string {
 	for _, route := range c.Accept {
 		words = append(words, fmt.Sprintf("--accept %q", route))
 	}
+	for _, path := range c.AcceptPaths {
+		words = append(words, fmt.Sprintf("--accept-path %q", path))
+	}
 	return strings.Join(words, " ")
 }
 

@@ -47,18 +47,33 @@ type ExampleRef struct {
 
 func (s *server) mountExamples() {
 	serve(s, Diff, touches(Admin, "rollout diff"), s.examples)
-	serve(s, DiffCell, touches(Admin, "rollout diff --save"), func(ctx context.Context, e ExampleRef) (cell samples.ExampleCell, _ error) {
-		client, holders, err := s.holdersOf(ctx, e.Fleet)
-		if err != nil {
-			return cell, err
-		}
-		i := slices.IndexFunc(holders, func(n lease.Node) bool { return n.Name == e.Node })
-		if i < 0 {
-			return cell, &rpc.Error{Status: http.StatusGone, Message: "the sample's node has gone"}
-		}
-		cell, err = samples.AskExampleCell(ctx, client, holders[i].Addr, e.Example)
+	serve(s, DiffCell, touches(Admin, "rollout diff --save"), s.exampleCell)
+}
+
+func (s *server) exampleCell(ctx context.Context, e ExampleRef) (cell samples.ExampleCell, _ error) {
+	f, err := s.fleetWithCells(ctx, e.Fleet)
+	if err != nil {
+		return cell, err
+	}
+	client, holders, err := s.holdersOf(ctx, e.Fleet)
+	if err != nil {
+		return cell, err
+	}
+	i := slices.IndexFunc(holders, func(n lease.Node) bool { return n.Name == e.Node })
+	if i < 0 {
+		return cell, &rpc.Error{Status: http.StatusGone, Message: "the sample's node has gone"}
+	}
+	if cell, err = samples.AskExampleCell(ctx, client, holders[i].Addr, e.Example); err != nil {
 		return cell, fromNode(e.Node, err)
-	})
+	}
+	replay, err := samples.DecodeReplay(cell.Replay)
+	if err != nil {
+		return samples.ExampleCell{}, fromNode(e.Node, err)
+	}
+	replay.Mask(s.vault.Mask(f).Replace)
+	replay.FixedTimes = f.FixedTimes
+	cell.Replay, err = replay.Encode()
+	return cell, err
 }
 
 // holdersOf returns the nodes that have a fleet's cells, in the order of their names, and a client for them.

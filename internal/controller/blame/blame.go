@@ -84,6 +84,17 @@ func (r Record) FailedToStartSince(release int, since time.Duration) bool {
 	return slices.ContainsFunc(r, func(l Loss) bool { return l.Release == release && rules[l.Cause].fatal && l.At-l.Age >= since })
 }
 
+// FailingSince returns, for each host on which a release has had a fatal misstart that began no sooner than some instant, when the first began.
+func (r Record) FailingSince(release int, since time.Duration) map[string]time.Duration {
+	first := map[string]time.Duration{}
+	for _, l := range slices.Backward(r) {
+		if l.Release == release && rules[l.Cause].fatal && l.At-l.Age >= since {
+			first[l.Host] = l.At - l.Age
+		}
+	}
+	return first
+}
+
 // Run is a series of losses that is still going on.
 type Run struct {
 	Count       int
@@ -125,8 +136,8 @@ type Line struct {
 	Strikes int
 	// Move says that its host has had its tries.
 	Move bool
-	// OnlyOn is the host on which it has had all its strikes, if there is one.
-	OnlyOn string
+	// Hosts are those on which it has had its strikes.
+	Hosts []string
 }
 
 // InLoop reports whether more of the line have died young in a row than one bad cell, or chance, explains.
@@ -167,14 +178,15 @@ type placement struct {
 func (r Record) Charges(now, deployed time.Duration, ready map[int]time.Duration) Charges {
 	c := Charges{map[int]Release{}, map[string]Host{}, map[string]Line{}, map[string]int{}, map[placement]attempt{}}
 	for _, l := range r {
-		rule, release, host, line := rules[l.Cause], c.Releases[l.Release], c.Hosts[l.Host], Line{Strikes: 1, OnlyOn: l.Host}
+		rule, release, host, line := rules[l.Cause], c.Releases[l.Release], c.Hosts[l.Host], Line{Strikes: 1}
 		if before := c.Lines[l.Line]; l.Age < rule.young && before.Strikes > 0 {
-			if line.Strikes += before.Strikes; before.OnlyOn != l.Host {
-				line.OnlyOn = ""
-			}
+			line.Strikes, line.Hosts = before.Strikes+1, before.Hosts
+		}
+		if rule.young > 0 && !slices.Contains(line.Hosts, l.Host) {
+			line.Hosts = append(line.Hosts, l.Host)
 		}
 		if rule.young > 0 {
-			c.Lines[l.Line] = Line{line.Strikes, line.Strikes%rule.tries == 0, line.OnlyOn}
+			c.Lines[l.Line] = Line{line.Strikes, line.Strikes%rule.tries == 0, line.Hosts}
 		}
 		if rule.crash || line.InLoop() {
 			release.Crashes, release.Crashing = release.Crashes+1, release.Crashing.with(l, true)

@@ -112,13 +112,31 @@ func (d *Fleet) inLoop(n *Node) bool {
 	return d.Charges.Lines[n.Line].InLoop() && !d.LoopInDoubt(n)
 }
 
-// LoopInDoubt reports whether a node's cells would be given to a later release for deaths that were all on one host, although another host can be tried.
-func (d *Fleet) LoopInDoubt(n *Node) bool {
+// LoopInDoubt reports whether a node's cells would be given to a later release for deaths that its hosts may have caused, although another can be tried.
+func (d *Fleet) LoopInDoubt(n *Node) bool { return d.HostToTry(n) != "" }
+
+// HostToTry returns that other host, or is empty.
+func (d *Fleet) HostToTry(n *Node) string {
 	line := d.Charges.Lines[n.Line]
-	if !line.InLoop() || line.OnlyOn == "" || !d.replaced(n.Release) || d.Newest.SkipsStops() || d.Record.Progress.Verdict(n.Release) != "" {
-		return false
+	if !line.InLoop() || !d.replaced(n.Release) || d.Newest.SkipsStops() || d.Record.Progress.Verdict(n.Release) != "" {
+		return ""
 	}
-	return n.Host != line.OnlyOn || slices.ContainsFunc(d.Hosts, func(h Host) bool { return h.Name != line.OnlyOn && d.canBeTried(&h) })
+	if !slices.Contains(line.Hosts, n.Host) {
+		return n.Host
+	}
+	if spare := d.Nodes.Find(func(s *Node) bool {
+		return s.For == n.Name && s.Release == n.Release && !s.Gone() && !slices.Contains(line.Hosts, s.Host)
+	}); spare != nil {
+		return spare.Host
+	}
+	for i := range d.Hosts {
+		h := &d.Hosts[i]
+		tried := slices.Contains(line.Hosts, h.Name) || d.Charges.Misstarted(h.Name, n.Release)
+		if !tried && d.canBeTried(h) && h.ObjectionToCellsOf(n) == NoObjection {
+			return h.Name
+		}
+	}
+	return ""
 }
 
 // canBeTried reports whether a host can be given a node at once.

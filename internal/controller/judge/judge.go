@@ -62,8 +62,10 @@ type Case struct {
 	Unready string
 	// HostsInDoubt says that the hosts on which its starts have failed may be at fault.
 	HostsInDoubt bool
-	// FailedCheck describes one of rollout.checks that has failed, if one has.
+	// FailedCheck describes one of rollout.checks that keeps failing, if one does.
 	FailedCheck string
+	// MeantRefusals has the routes, as a comparison names them, on which the release has been allowed to refuse what the old one served.
+	MeantRefusals []string
 	// StoreAway says that the store has been out of reach within evidence.HungAfter, which excuses handlers that hang.
 	StoreAway bool
 	// Rollback says that the program has served before, so that its speed is not on trial.
@@ -125,7 +127,7 @@ func Judge(c Case, limits fleet.Thresholds) Finding {
 	}
 	if c.Trial != nil {
 		overload := c.overload()
-		worst = worst.or(c.migrations()).or(c.invariants()).or(c.series(limits).explainedBy(overload)).or(c.memory()).or(overload)
+		worst = worst.or(c.migrations()).or(c.invariants()).or(c.series(limits).explainedBy(overload)).or(c.memory()).or(overload).or(c.warming())
 	}
 	return worst
 }

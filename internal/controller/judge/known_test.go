@@ -2,7 +2,6 @@ package judge
 
 import (
 	"fmt"
-	"math/rand/v2"
 	"testing"
 	"time"
 
@@ -52,20 +51,4 @@ func TestK2_11EarlierDamageToIdleCellsIsNoVerdict(t *testing.T) {
 	}
 	verdict := afterAMove(func(cell int) bool { return !damaged(cell, 0) }, damaged)
 	testkit.KnownIssue(t, verdict != "", "the verdict is %q", verdict)
-}
-
-func TestK2_9AJumpInTrafficDoesNotExcuseACostlyRelease(t *testing.T) {
-	verdictWith := func(more float64) string {
-		f := newStrainedFleet(rand.New(rand.NewPCG(1, 2)), 1, 0.3)
-		f.costs[newRelease] *= 20
-		f.stand(15 * time.Second)
-		f.move(0)
-		f.flood(more, 1)
-		return f.stand(timing.Aftercare)
-	}
-	if verdictWith(0) == "" {
-		t.Fatal("there is no verdict with steady traffic")
-	}
-	verdict := verdictWith(1)
-	testkit.KnownIssue(t, verdict == "", "with twice the traffic, at 20 times the cost, the verdict is %q", verdict)
 }

@@ -96,6 +96,8 @@ type overload struct {
 	// lasted grows while the new release is at fault, and shrinks while it is not. present is that of its overloaded nodes, if it is.
 	lasted  time.Duration
 	present effort
+	// unexplained is when they were last overloaded and costly during a flood, which may be the cause.
+	unexplained time.Duration
 }
 
 // addEffort takes in a node's report.
@@ -163,6 +165,7 @@ func (t *Trial) weighOverload(span time.Duration, limits fleet.Thresholds) {
 	case nodes == 0, !costly && !squeezed:
 		o.lasted, o.present = max(o.lasted-span, 0), effort{}
 	case flooded && !squeezed: // A doubt from before the flood stands until it has worn off.
+		o.unexplained = t.now
 		if o.lasted = max(o.lasted-span, 0); o.lasted == 0 {
 			o.present = effort{}
 		}
@@ -194,6 +197,16 @@ func (c Case) overload() Finding {
 		found.Reason += "; the release lowers limits.memory or limits.cores"
 	}
 	return found
+}
+
+// Undecided reports whether the release's nodes are overloaded by requests that cost more than the old release's did, but
+// are not the same ones. Either may be the cause, so it is neither blamed nor cleared until the flood or the overload has ended.
+func (c Case) Undecided() bool {
+	if c.Trial == nil || c.Rollback {
+		return false
+	}
+	at := c.Trial.overload.unexplained
+	return at != 0 && c.Trial.now-at < overloadLasts
 }
 
 // explainedBy puts an overload first in a verdict on latency. A node that is short of processor is slow too, and that may be proved sooner.

@@ -3,10 +3,12 @@ package judge
 import (
 	"cmp"
 	"fmt"
+	"slices"
 	"strconv"
 	"strings"
 	"time"
 
+	"sluice.dev/sluice/internal/protocol/compare"
 	"sluice.dev/sluice/internal/protocol/evidence"
 	"sluice.dev/sluice/internal/protocol/fleet"
 )
@@ -41,7 +43,7 @@ func (c Case) series(limits fleet.Thresholds) (worst Finding) {
 		if c.Rollback {
 			continue
 		}
-		if l.old.all.Succeeded() > 0 {
+		if l.old.all.Succeeded() > 0 && !c.meansToRefuse(l.key) {
 			worst = worst.or(h.fault(evidence.Rejected)).or(h.cells(evidence.Rejected))
 		}
 		// Requests differ too much from route to route, and a cell's first of each may be slow.
@@ -50,6 +52,13 @@ func (c Case) series(limits fleet.Thresholds) (worst Finding) {
 		}
 	}
 	return worst
+}
+
+// meansToRefuse reports whether a series has refusals that were accepted. App.Admit's can fall on any route.
+func (c Case) meansToRefuse(key evidence.Key) bool {
+	return key.Work == evidence.Requests && slices.ContainsFunc(c.MeantRefusals, func(route string) bool {
+		return key.Route == "" || route == compare.AdmitRoute || route == evidence.WithoutTag(key.Route)
+	})
 }
 
 // migrations finds against a release when one of its own has failed. One that the old release has too would fail there as well.

@@ -42,6 +42,7 @@ type Trial struct {
 	resumedGrowths []fleet.Growth
 	overload       overload
 	demand         demand
+	warmUp         warmUp
 	// The open slice began at opened. now is the time of the last report, and the old release was heard from oldFrom to oldUntil.
 	opened, now, oldFrom, oldUntil time.Duration
 }
@@ -52,6 +53,7 @@ type source struct {
 	version  uint64
 	memory   growth
 	workload workload
+	youth    youth
 	// returned is the part that came with the rollback returnedTo, if the node has taken the number of one.
 	returned   part
 	returnedTo int
@@ -67,7 +69,7 @@ func newPart(release int) part { return part{release, map[evidence.Key]evidence.
 
 // NewTrial begins a trial. Old is zero if there is no release to compare with.
 func NewTrial(release, old int) *Trial {
-	t := &Trial{New: release, Old: old, byKey: map[evidence.Key]*line{}, nodes: map[string]*source{}}
+	t := &Trial{New: release, Old: old, byKey: map[evidence.Key]*line{}, nodes: map[string]*source{}, warmUp: warmUp{old: map[string]time.Duration{}}}
 	for w := range evidence.Works {
 		t.line(evidence.Key{Work: w})
 	}
@@ -144,17 +146,19 @@ func (t *Trial) Add(node string, release int, r *control.Report, now time.Durati
 	}
 	s.release, s.version, s.memory = release, r.Evidence.Version, s.memory.with(r)
 	t.addEffort(s, r)
+	series := r.Evidence.Series
 	if release == t.Old {
 		t.oldUntil = now
+		t.warmUp.noteOld(node, r.Evidence.WarmUp)
 		if !t.oldSeen {
 			t.oldFrom = now
 		}
 		t.oldSeen, t.oldMigrations, t.oldScripts = true, r.Evidence.Migrations, r.Migrations.Scripts
 		t.swollen = t.swollen || s.memory.finding(node).Outcome == Bad
 	} else {
-		t.newScripts = r.Migrations.Scripts
+		t.newScripts, series = r.Migrations.Scripts, t.whileYoung(s, series)
 	}
-	t.addSeries(&s.part, r.Evidence.Series, heard)
+	t.addSeries(&s.part, series, heard)
 	if returned := r.Evidence.Returned; returned != nil {
 		if returned.Release != s.returnedTo {
 			s.returned.leave(t)

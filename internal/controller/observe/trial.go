@@ -1,44 +1,13 @@
 package observe
 
 import (
-	"cmp"
 	"slices"
-	"time"
 
 	"sluice.dev/sluice/internal/controller/judge"
 	"sluice.dev/sluice/internal/controller/timing"
 	"sluice.dev/sluice/internal/protocol/control"
+	"sluice.dev/sluice/internal/protocol/fleet"
 )
-
-// Checks is what rollout.checks have said in the present trial.
-type Checks struct {
-	// The last whole round was asked at Asked, and had ended at Answered. Silence describes a URL that gave no answer in it.
-	Asked, Answered time.Duration
-	Silence         string
-	// Failure describes the first answer that was no success.
-	Failure string
-	// Awaited counts the URLs still to answer in the round that was begun at asking.
-	Awaited int
-	asking  time.Duration
-	silence string
-}
-
-// Checking notes that some URLs are about to be asked.
-func (o *Fleet) Checking(urls int) {
-	o.Checks.Awaited, o.Checks.asking, o.Checks.silence = urls, o.Now, ""
-}
-
-// Checked takes in what became of one of them, unless it was asked in an earlier trial.
-func (o *Fleet) Checked(asked time.Duration, failure, silence string) {
-	c := &o.Checks
-	if asked != c.asking {
-		return
-	}
-	c.Failure, c.silence = cmp.Or(c.Failure, failure), max(c.silence, silence)
-	if c.Awaited--; c.Awaited == 0 {
-		c.Asked, c.Answered, c.Silence = asked, o.Now, c.silence
-	}
-}
 
 // Predecessor is the last release before the newest that reached every cell, or zero.
 func (o *Fleet) Predecessor() int { return o.Record.Progress.CompletedBefore(o.Record.Newest().Number) }
@@ -117,14 +86,15 @@ func (o *Fleet) followIncumbent() {
 	incumbent, baseline := saved.LastCompleted(), saved.Baseline
 	fits := func(t *judge.Trial) bool { return t != nil && t.New == incumbent && t.Old == baseline.Release }
 	switch {
-	case baseline == nil || baseline.Release >= incumbent:
+	// A trial that is taken up again is not that of the release which the rollback leaves.
+	case baseline == nil || baseline.Release >= incumbent || baseline.Resumed && saved.State(incumbent).Standing == fleet.Settled:
 		o.Incumbent = nil
 	case fits(o.Incumbent):
 	case fits(o.Trial):
 		o.Incumbent, o.minute = o.Trial, minute{o.trialJudged, o.Wall}
 	default:
 		t := o.newTrial(incumbent, baseline.Release)
-		t.Pardons, t.CountsChronic = o.Pardons(incumbent), baseline.Release != saved.CompletedBefore(incumbent)
+		t.Pardons, t.CountsChronic = o.Pardons(incumbent), baseline.Release != saved.CompletedBefore(incumbent) && !baseline.Resumed
 		t.Inherit(baseline)
 		o.Incumbent, o.minute = t, minute{o.takeUp(t), o.Wall}
 	}

@@ -185,7 +185,7 @@ var deeds = map[string]deed{
 	}), orders("recover a1 to b1")},
 	"a rescue": {changed(rolling, func(s *scene) {
 		s.crash("a1", now, 4)
-		s.Losses[0].Host = "h0"
+		s.spreadLosses()
 	}), orders("recover a1 to b1")},
 	"a repair": {changed(fourNodes, func(s *scene) {
 		s.node("a1").Exited = now

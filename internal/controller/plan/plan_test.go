@@ -122,6 +122,13 @@ func (s *scene) crash(name string, at time.Duration, strikes int) {
 	}
 }
 
+// spreadLosses has the losses so far fall on each host in turn, so that no host explains them.
+func (s *scene) spreadLosses() {
+	for i := range s.Losses {
+		s.Losses[i].Host = s.Hosts[i%len(s.Hosts)].Name
+	}
+}
+
 func (s *scene) node(name string) *observe.Node {
 	return s.Nodes[slices.IndexFunc(s.Nodes, func(n *observe.Node) bool { return n.Name == name })]
 }

@@ -21,6 +21,7 @@ func TestCrashesExcuseOnlyTheNodesThatCannotServe(t *testing.T) {
 	looping := func(age time.Duration) func(*scene) {
 		return func(s *scene) {
 			s.crash("a3", now-age, 4)
+			s.spreadLosses()
 			n := s.node("a3")
 			n.Exited, n.Born, n.Report.Storage.Restoring = 0, now-age, 9
 		}

@@ -1,10 +1,13 @@
 package comparison
 
 import (
+	"bytes"
 	"context"
+	"encoding/gob"
 	"fmt"
 	"net/http"
 	"slices"
+	"time"
 
 	"sluice.dev/sluice/internal/base/rpc"
 	"sluice.dev/sluice/internal/node/request"
@@ -19,6 +22,9 @@ type example struct {
 	// release is the one that differed, and cells are those that the example has something of.
 	release int
 	cells   []string
+	// trial lacks its cell, and replay its Trial.
+	trial  sealed.Trial
+	replay stored.Replay
 }
 
 // example describes the present sample's runs.
@@ -36,6 +42,8 @@ func (t *trio) example() *example {
 		e.Request = &stored.Request{Method: q.Method, URI: q.URI, Host: q.Host, Header: q.Header, Body: q.Body, Caller: s.trial.Caller.Name}
 	}
 	e.Old, e.New = compare.Accounts(all[0].Outcome, all[1].Outcome)
+	e.trial, e.replay = s.trial, stored.Replay{Runs: all.runs(s.served), Ran: time.Now()}
+	e.trial.File, e.trial.Columns, e.trial.Answers = nil, all[0].Columns, t.answers.Exchanges()
 	return e
 }
 
@@ -69,18 +77,34 @@ func (svc *Service) Examples(w stored.Wanted) (found []stored.Example) {
 }
 
 // ExampleCell returns the cell of one.
-func (svc *Service) ExampleCell(ctx context.Context, id uint64) (cell stored.ExampleCell, _ error) {
+func (svc *Service) ExampleCell(ctx context.Context, id uint64) (cell stored.ExampleCell, err error) {
 	all := svc.doubts.all()
 	i := slices.IndexFunc(all, func(d doubt) bool { return d.example.ID == id })
 	if i < 0 {
 		return cell, &rpc.Error{Status: http.StatusGone, Message: "the node no longer has that sample"}
 	}
-	if all[i].sample.trial.Task == sealed.Admit {
-		return cell, nil
+	admits := all[i].sample.trial.Task == sealed.Admit || all[i].route == compare.AdmitRoute
+	if cell.Replay, err = all[i].example.encodeReplay(admits); err != nil || admits {
+		return cell, err
 	}
 	s, skip := svc.load(ctx, *all[i].sample, svc.largestCell())
 	if skip != "" {
 		return cell, &rpc.Error{Status: http.StatusGone, Message: fmt.Sprint("the sample's cell cannot be had, since ", skip)}
 	}
-	return stored.ExampleCell{File: s.trial.File, Later: s.outdated}, nil
+	cell.File, cell.Later = s.trial.File, s.outdated
+	return cell, nil
+}
+
+// encodeReplay takes whether it is App.Admit that has differed.
+func (e *example) encodeReplay(admits bool) ([]byte, error) {
+	trial, replay := e.trial, e.replay
+	if admits && trial.Task != sealed.Admit {
+		trial.Task, replay.Runs.Served = sealed.Admit, compare.Admitted
+	}
+	var event bytes.Buffer
+	if err := gob.NewEncoder(&event).Encode(trial); err != nil {
+		return nil, err
+	}
+	replay.Trial = event.Bytes()
+	return replay.Encode()
 }

@@ -76,6 +76,9 @@ func (r *Runtime) look(l *lane) (busy bool) {
 		busy = busy || g.holder() != nobody
 	}
 	verdicts, start := judgeLane(seen)
+	if r.config.Inspected && len(guests) > 0 {
+		return busy || seen.Wanted
+	}
 	for i, g := range guests {
 		switch verdicts[i] {
 		case keep:

@@ -23,7 +23,7 @@ const maxCalls = 8
 // One that waits to call again would only fail later.
 const afterCall = 100 * time.Millisecond
 
-var errUnanswered = errors.New("its call has had no answer")
+var errUnanswered, errNoNetwork = errors.New("its call has had no answer"), errors.New("a replayed event has no network")
 
 // Apps clone the default transport as they start, so this cannot wait for Serve.
 func init() {
@@ -41,11 +41,16 @@ func WatchDefaultTransport() {
 	}
 	transport.Proxy = func(r *http.Request) (*url.URL, error) {
 		own, _ := r.Context().Value(outboundKey{}).(*outbound)
-		if o := cmp.Or(own, present.Load()); o != nil {
+		o := cmp.Or(own, present.Load())
+		if o != nil {
 			o.note(r)
 		}
 		if own != nil {
 			own.setOwnCall()
+		}
+		if o != nil && launch.Inspected() { // It has no supervisor to refuse the connection.
+			o.withheld.Store(true)
+			return nil, errNoNetwork
 		}
 		return http.ProxyFromEnvironment(r)
 	}

@@ -211,6 +211,8 @@ type Report struct {
 	Returned *Returned `json:"returned,omitempty"`
 	// Migrations is how many the app has.
 	Migrations int `json:"migrations,omitempty"`
+	// WarmUp is how long after the node's first call some series still failed or hung, before it began to work.
+	WarmUp time.Duration `json:"warmUp,omitempty"`
 }
 
 // The bounds on a report.

@@ -59,6 +59,8 @@ type Tally struct {
 	faults [Faults]atomic.Uint64
 	// tried has the Limits that are on trial.
 	tried atomic.Uint32
+	// first is when the first call began.
+	first earliest
 
 	// mu guards what follows, replacing routes, and what each counter keeps for reports.
 	mu sync.Mutex
@@ -80,6 +82,7 @@ type counter struct {
 	hung      atomic.Uint64
 	refused   atomic.Uint64
 	faults    [Faults]faultCounter
+	opening   opening
 
 	// reported is the series as of the version changed.
 	reported Counts
@@ -135,6 +138,7 @@ func (t *Tally) Add(c *Call) {
 	if c.SentBy != 0 && t.addAhead(cell, c) {
 		return
 	}
+	t.first.note(c.At - c.Took)
 	t.count(t.totals[c.Work], cell, c)
 	if route := t.route(c); route != nil {
 		t.count(route, cell, c)
@@ -193,6 +197,7 @@ func (t *Tally) count(s *counter, cell keyspace.Hash, c *Call) {
 	sorted, timed := p.note(hits, bucket, c.At, s.cells.Load() <= fewCells && c.At-time.Duration(s.succeeded.Load()) >= brokenAfter)
 	shelf.Unlock()
 
+	s.opening.note(c)
 	if second := int64(c.At.Truncate(time.Second)); c.Ending == Success && s.succeeded.Load() != second {
 		s.succeeded.Store(second)
 	}
@@ -254,7 +259,7 @@ func (t *Tally) Report(known uint64, stuck []Call) Report {
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	series := t.changes(known, stuckIn)
-	r := Report{Version: t.version, Series: series}
+	r := Report{Version: t.version, Series: series, WarmUp: t.warmUp()}
 	if part := t.returned.Load(); part != nil {
 		part.mu.Lock()
 		defer part.mu.Unlock()

@@ -96,11 +96,16 @@ func (r Routes) Check() error {
 	return nil
 }
 
-// Accepting returns the comparison with the differences on some routes accepted, and moved to the end.
+// Accepting returns the comparison with the differences on some routes accepted, and no others.
 func (c Comparison) Accepting(routes Routes) Comparison {
+	return c.AcceptingOnly(func(d compare.Difference) bool { return routes.Has(d.Route) })
+}
+
+// AcceptingOnly returns the comparison with just some differences accepted, and moved to the end.
+func (c Comparison) AcceptingOnly(accepts func(compare.Difference) bool) Comparison {
 	var open, accepted []compare.Difference
 	for _, d := range c.Differences {
-		if routes.Has(d.Route) {
+		if accepts(d) {
 			accepted = append(accepted, d)
 		} else {
 			open = append(open, d)
@@ -108,6 +113,11 @@ func (c Comparison) Accepting(routes Routes) Comparison {
 	}
 	c.Differences, c.Unaccepted = append(open, accepted...), len(open)
 	return c
+}
+
+// AcceptingPaths returns the comparison with the differences at some paths accepted too. None may be Unseen.
+func (c Comparison) AcceptingPaths(paths Paths) Comparison {
+	return c.AcceptingOnly(func(d compare.Difference) bool { return paths.Has(d) || slices.Contains(c.accepted(), d) })
 }
 
 // Holds reports whether the comparison keeps a release from its first cell until a person has accepted its differences.
@@ -126,7 +136,7 @@ func (f Fleet) AwaitsAcceptance() bool {
 }
 
 // AcceptDifferences lets the release that was seen go on. A release is compared once, so its differences are those
-// that were seen too. If they have been accepted already, nothing changes.
+// that were seen too. If they have been accepted already, nothing changes. An order with AcceptPaths accepts only those.
 func (o Order) AcceptDifferences(f Fleet) (Fleet, error) {
 	if err := o.checkRelease(f); err != nil {
 		return f, err
@@ -136,6 +146,8 @@ func (o Order) AcceptDifferences(f Fleet) (Fleet, error) {
 		return f, conflict("release %d was judged bad (%s); nothing was changed", release, verdict)
 	case o.Seen.Differences == 0 || o.Seen.Differences != f.Seen().Differences:
 		return f, conflict("no differences of release %d have been shown, so none were accepted", release)
+	case len(o.AcceptPaths) > 0 && f.Progress.Rollout.Comparison.Unseen() == 0:
+		return o.acceptPaths(f)
 	case f.Progress.Rollout.Comparison.Unaccepted == 0:
 		return f, nil
 	case f.Progress.Rollout.Comparison.Unseen() > 0:
@@ -145,5 +157,22 @@ func (o Order) AcceptDifferences(f Fleet) (Fleet, error) {
 	accepted := f.Progress.Rollout.Comparison.Accepting(Routes{AllRoutes})
 	f.Progress = f.Progress.After(o.Seen.Release, Accepted{})
 	f.Progress.Rollout.Comparison = &accepted
+	return f, nil
+}
+
+func (o Order) acceptPaths(f Fleet) (Fleet, error) {
+	c := f.Progress.Rollout.Comparison
+	for _, path := range o.AcceptPaths {
+		if !slices.ContainsFunc(c.Differences, Paths{path}.Has) {
+			return f, conflict("release %d has no difference at %.200q, so none were accepted", o.Seen.Release, path)
+		}
+	}
+	accepted := c.AcceptingPaths(o.AcceptPaths)
+	if accepted.Unaccepted == c.Unaccepted {
+		return f, nil
+	} else if accepted.Unaccepted == 0 {
+		f.Progress = f.Progress.After(o.Seen.Release, Accepted{})
+	}
+	f.Progress.Rollout.Comparison, f.Accepted = &accepted, withAccepted(f.Accepted, &accepted)
 	return f, nil
 }

@@ -22,6 +22,10 @@ type Baseline struct {
 	CallCost time.Duration `json:"callCost,omitempty"`
 	// RequestEvery is the mean time from one of the users' requests to the next, if that is known.
 	RequestEvery time.Duration `json:"requestEvery,omitempty"`
+	// WarmUp is how long its nodes usually failed after their first call.
+	WarmUp time.Duration `json:"warmUp,omitempty"`
+	// Resumed says that it was an Interrupted one.
+	Resumed bool `json:"resumed,omitempty"`
 }
 
 // BaselineSeries is one route or kind of work.

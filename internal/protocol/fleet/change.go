@@ -54,7 +54,7 @@ func (f Fleet) reconfigure(config Config, cause string, now time.Time) (Fleet, e
 	if f.Progress.State(newest.Number).Standing != Settled {
 		next.Options, next.OptionsOf = newest.Options, cmp.Or(newest.OptionsOf, newest.Number)
 	}
-	// Haste and accepted routes were granted to the deploy, and not to this change.
+	// Haste and whole routes were granted to the deploy, and not to this change. Fleet.Accepted has the differences that were found.
 	next.Urgent = false
 	return f.add(next, now), nil
 }

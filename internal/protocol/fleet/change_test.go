@@ -43,7 +43,7 @@ func condemn(f Fleet) Fleet {
 		f.Progress.Rollout = Rollout{Release: n}
 	}
 	if f.Progress.State(n).Standing == OnTrial {
-		f.Progress = f.FailIncumbent(f.Progress, "it crashed")
+		f.Progress = f.FailIncumbent(f.Progress, "it crashed", 0)
 	}
 	f.Progress = f.Progress.After(n, Judged{"it crashed"})
 	return f

@@ -3,6 +3,7 @@ package fleet
 import (
 	"fmt"
 	"slices"
+	"strings"
 
 	"sluice.dev/sluice/internal/protocol/compare"
 )
@@ -26,6 +27,8 @@ type Comparison struct {
 	Omitted string `json:"omitted,omitempty"`
 	// Unfinished, if set, says why some of the Differences are of that kind.
 	Unfinished string `json:"unfinished,omitempty"`
+	// OldExits says that it is unfinished since the old release's sealed processes kept exiting.
+	OldExits bool `json:"oldExits,omitempty"`
 	// Off, if set, says why the release needs no comparison.
 	Off string `json:"off,omitempty"`
 }
@@ -33,6 +36,58 @@ type Comparison struct {
 // waiting returns the differences that are shown, and that nobody has accepted.
 func (c *Comparison) waiting() []compare.Difference {
 	return c.Differences[:min(c.Unaccepted, len(c.Differences))]
+}
+
+func (c *Comparison) accepted() []compare.Difference { return c.Differences[len(c.waiting()):] }
+
+// MeantRefusals returns the routes for which somebody has accepted that the release refuses what the old one served. A nil comparison has none.
+func (c *Comparison) MeantRefusals() (routes []string) {
+	if c == nil {
+		return nil
+	}
+	for _, d := range c.accepted() {
+		if isRefusal(d) {
+			routes = append(routes, d.Route)
+		}
+	}
+	return routes
+}
+
+// refusal is the New of a status that the rehearsal has found.
+const refusal = "a refusal"
+
+// isRefusal counts a redirect by App.Admit as one, as the judge does.
+func isRefusal(d compare.Difference) bool {
+	redirects := d.Route == compare.AdmitRoute && strings.HasPrefix(d.New, "3")
+	return d.Kind == compare.Status && (d.New == refusal || compare.Ending(d.New).Refuses() || redirects)
+}
+
+// Refused is a route on which the rehearsal has seen a release refuse so many of so many requests, which the old one served.
+type Refused struct {
+	Route          string
+	Samples, Tried int
+}
+
+// WithRefusals returns the comparison with a difference for each such route, unless it has found the same itself.
+func (c *Comparison) WithRefusals(all []Refused, accepts func(compare.Difference) bool) *Comparison {
+	for _, r := range all {
+		explains := func(d compare.Difference) bool {
+			return isRefusal(d) && (d.Route == r.Route || d.Route == compare.AdmitRoute)
+		}
+		if c == nil || slices.ContainsFunc(c.Differences, explains) {
+			continue
+		}
+		next, at := *c, len(c.Differences)
+		d := compare.Difference{Route: r.Route, Spot: compare.Spot{Path: string(compare.Status), Kind: compare.Status}, Old: "a success", New: refusal, Samples: r.Samples, Compared: r.Tried}
+		if !accepts(d) {
+			at, next.Unaccepted = 0, c.Unaccepted+1
+		} else if c.Unseen() > 0 {
+			continue
+		}
+		next.Differences = slices.Insert(slices.Clone(c.Differences), at, d)
+		c = &next
+	}
+	return c
 }
 
 // WaitsUnfinished reports whether something is unfinished that nobody has accepted.

@@ -50,6 +50,10 @@ type Fleet struct {
 	DamageKnown time.Time `json:"damageKnown,omitzero"`
 	// Promoted counts the newest release's stops that an operator has let it leave.
 	Promoted int `json:"promoted,omitempty"`
+	// Accepted has the differences that the newest release need not wait for, since they were accepted for its program.
+	Accepted []Acceptance `json:"accepted,omitempty"`
+	// Interrupted is the last trial that did not reach its end.
+	Interrupted *Interrupted `json:"interrupted,omitempty"`
 	// A preview's TTL runs from Renewed to Expires: see Expiry. A controller of 0.4.0 leaves Renewed out.
 	Renewed time.Time `json:"renewed,omitzero"`
 	Expires time.Time `json:"expires,omitzero"`
@@ -130,6 +134,8 @@ type Release struct {
 	Forced bool `json:"forced,omitempty"`
 	// Accept has the routes on which it may differ from the old release.
 	Accept Routes `json:"accept,omitempty"`
+	// AcceptPaths has single paths at which it may.
+	AcceptPaths Paths `json:"acceptPaths,omitempty"`
 	Options
 }
 
@@ -221,9 +227,8 @@ func (f Fleet) add(release Release, now time.Time) Fleet {
 	if f.Paused {
 		f.PausedAt = cmp.Or(f.PausedAt, previous)
 	}
-	if !f.continuesTrial(release) {
-		f.Progress = f.Progress.EndTrial()
-	}
+	f.Accepted = f.acceptedFor(release)
+	f = f.withTrialFor(release)
 	if rollout := f.Progress.Rollout; previous != 0 && rollout.Release == previous {
 		f.Progress = f.Progress.After(previous, Replaced{rollout.Passed})
 	} else if previous != 0 {

@@ -49,6 +49,8 @@ type Order struct {
 	Join bool `json:"join,omitempty"`
 	// Accept accepts beforehand some differences of the release that the order makes.
 	Accept Routes `json:"accept,omitempty"`
+	// AcceptPaths does so for single paths.
+	AcceptPaths Paths `json:"acceptPaths,omitempty"`
 	// On and Urgent are for a change of settings. The latter is as in Options.
 	On     On   `json:"on,omitempty"`
 	Urgent bool `json:"urgent,omitempty"`
@@ -133,7 +135,7 @@ func (o Order) Release(f Fleet, change func(Fleet) (Fleet, error)) (next Fleet, 
 	if err = o.CheckFleet(f); o.Seen.Release != 0 {
 		err = o.checkRelease(f)
 	}
-	if err = cmp.Or(err, o.Accept.Check()); err == nil {
+	if err = cmp.Or(err, o.Accept.Check(), o.AcceptPaths.Check()); err == nil {
 		next, err = change(f)
 	}
 	if err != nil {
@@ -158,12 +160,12 @@ func (o Order) Mark(f, next Fleet) Fleet {
 	switch {
 	case next.Newest().Number == f.Newest().Number:
 	case o.joins(f, next.Newest()):
-		next.Releases, next.Promoted, next.Progress = f.Releases, f.Promoted, f.Progress
+		next.Releases, next.Promoted, next.Progress, next.Accepted, next.Interrupted = f.Releases, f.Promoted, f.Progress, f.Accepted, f.Interrupted
 	default:
 		next.Releases = slices.Clone(next.Releases)
 		made := &next.Releases[len(next.Releases)-1]
 		made.Forced = made.Forced || o.Force
-		made.Accept = made.Accept.with(o.Accept)
+		made.Accept, made.AcceptPaths = made.Accept.with(o.Accept), made.AcceptPaths.with(o.AcceptPaths)
 	}
 	return next
 }
@@ -172,6 +174,7 @@ func (o Order) Mark(f, next Fleet) Fleet {
 func (o Order) joins(f Fleet, made Release) bool {
 	newest := f.Newest()
 	underWay := !f.Progress.Reached(newest.Number) && f.Verdict(newest) == "" && newest.RollbackTo == 0
-	alike := newest.runs(made.Digest, made.Config) && newest.Options == made.Options && (newest.Forced || !o.Force) && (newest.Resets || !made.Resets) && len(newest.Accept.with(o.Accept)) == len(newest.Accept)
-	return o.Join && underWay && alike
+	alike := newest.runs(made.Digest, made.Config) && newest.Options == made.Options && (newest.Forced || !o.Force) && (newest.Resets || !made.Resets)
+	acceptsMore := len(newest.Accept.with(o.Accept)) > len(newest.Accept) || len(newest.AcceptPaths.with(o.AcceptPaths)) > len(newest.AcceptPaths)
+	return o.Join && underWay && alike && !acceptsMore
 }

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"fmt"
 	"slices"
+	"time"
 )
 
 // This file has the rules of the minute after a rollout. docs/rollouts.md has them in a table, with examples.
@@ -39,11 +40,12 @@ func (f Fleet) continuesTrial(next Release) bool {
 
 // FailIncumbent returns p with a verdict on the release that is on trial. Nobody is there to tell a program's fault from
 // a setting's for --rollback-on-failure, so the verdict is also on the program's other releases that ask for that.
-func (f Fleet) FailIncumbent(p Progress, verdict string) Progress {
+// Cure, unless zero, is a later one that does better at the same time, and is spared.
+func (f Fleet) FailIncumbent(p Progress, verdict string, cure int) Progress {
 	bad, _ := f.Release(p.LastCompleted())
 	p = p.After(bad.Number, Judged{verdict})
 	for _, r := range f.Releases {
-		if r.Digest == bad.Digest && r.RollbackOnFailure && bad.RollbackTo == 0 {
+		if r.Digest == bad.Digest && r.RollbackOnFailure && bad.RollbackTo == 0 && r.Number != cure {
 			p = p.After(r.Number, Judged{fmt.Sprintf("%s; that is release %d, which has the same program", verdict, bad.Number)})
 		}
 	}
@@ -72,4 +74,43 @@ func (f Fleet) Origin(release int) int {
 		}
 		release--
 	}
+}
+
+// Interrupted is a trial that a fix has ended before its time. It goes on if the fleet goes back to one of its releases.
+type Interrupted struct {
+	// Releases were on trial until At.
+	Releases []int     `json:"releases"`
+	At       time.Time `json:"at"`
+	Baseline Baseline  `json:"baseline"`
+}
+
+// interruptedLasts is how long such a baseline is still a fair standard.
+const interruptedLasts = 24 * time.Hour
+
+// withTrialFor returns the fleet with the trial to which the release that is about to be added answers, if there is one.
+func (f Fleet) withTrialFor(next Release) Fleet {
+	if f.continuesTrial(next) {
+		return f
+	}
+	ending := f.Progress
+	f.Progress = ending.EndTrial()
+	switch earlier := f.Interrupted; {
+	case earlier == nil:
+	case next.Created.Sub(earlier.At) >= interruptedLasts:
+		f.Interrupted = nil
+	case slices.Contains(earlier.Releases, next.RollbackTo):
+		f.Progress.Baseline, f.Interrupted = new(earlier.Baseline), nil
+		f.Progress.Baseline.Resumed = true
+		return f
+	}
+	var unfinished []int
+	for _, s := range ending.States {
+		if s.Standing == OnTrial {
+			unfinished = append(unfinished, s.Release)
+		}
+	}
+	if b := ending.Baseline; b != nil && !b.Lost && unfinished != nil && next.RollbackTo == 0 {
+		f.Interrupted = &Interrupted{unfinished, next.Created, *b}
+	}
+	return f
 }

@@ -8,3 +8,9 @@ const EnvSealed = "SLUICE_NODE_SEALED"
 
 // Sealed reports whether this process is one.
 func Sealed() bool { return os.Getenv(EnvSealed) != "" }
+
+// EnvInspected is set too if a person's debugger may stop the process, on their own machine. It then has no sandbox.
+const EnvInspected = "SLUICE_NODE_INSPECTED"
+
+// Inspected reports whether this process is one.
+func Inspected() bool { return Sealed() && os.Getenv(EnvInspected) != "" }

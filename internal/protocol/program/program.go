@@ -83,15 +83,24 @@ func isImportPath(source string) bool {
 	return strings.Contains(source, "/") && !strings.ContainsAny(source[:1], "./-")
 }
 
+// LoadToDebug builds the Go package in a folder so that a debugger can follow its code.
+func LoadToDebug(ctx context.Context, dir string) (Program, error) {
+	return buildWith(ctx, dir, dir, ".", "-gcflags", "./...=-N -l")
+}
+
 func build(ctx context.Context, name, dir, pkg, ldflags string) (Program, error) {
+	// Without DWARF the program is smaller to ship, and its stack traces are the same.
+	return buildWith(ctx, name, dir, pkg, "-ldflags", "-w "+ldflags)
+}
+
+func buildWith(ctx context.Context, name, dir, pkg string, flags ...string) (Program, error) {
 	scratch, err := os.MkdirTemp("", "sluice-build-")
 	if err != nil {
 		return Program{}, err
 	}
 	defer os.RemoveAll(scratch)
 	out := filepath.Join(scratch, "app")
-	// Without DWARF the program is smaller to ship, and its stack traces are the same.
-	if output, err := goCommand(ctx, dir, "build", "-ldflags", "-w "+ldflags, "-o", out, pkg).CombinedOutput(); err != nil {
+	if output, err := goCommand(ctx, dir, slices.Concat([]string{"build"}, flags, []string{"-o", out, pkg})...).CombinedOutput(); err != nil {
 		return Program{}, fmt.Errorf("go build %s: %w\n%s", name, err, bytes.TrimSpace(output))
 	}
 	if err := checkEmbeddedMigrations(ctx, out, dir, pkg); err != nil {
@@ -172,9 +181,12 @@ func source(info *debug.BuildInfo) string {
 	return fmt.Sprintf("%x", sha256.Sum256(fmt.Appendf(nil, "%q %q", info.Path, flags)))
 }
 
+// Contents returns the executable or the bundle.
+func (p Program) Contents() io.Reader { return io.NewSectionReader(p.file, 0, p.size) }
+
 // Compress writes the executable in the form in which it travels and is stored.
 func (p Program) Compress(w io.Writer) error {
-	return frames.Compress(w, io.NewSectionReader(p.file, 0, p.size), p.size)
+	return frames.Compress(w, p.Contents(), p.size)
 }
 
 // Receive reads what Compress made, and returns it with the digest of the executable in it.

@@ -59,6 +59,8 @@ type ExampleCell struct {
 	File []byte `json:"file"`
 	// Later says that it is the cell as it is now, since the state that the event found has gone.
 	Later bool `json:"later,omitempty"`
+	// Replay is an encoded one.
+	Replay []byte `json:"replay,omitempty"`
 }
 
 // AskExampleCell returns that of one of the examples of the node at addr.

@@ -128,3 +128,9 @@ func versionOf(nodeJS string) (*semver.Version, error) {
 	}
 	return semver.NewVersion(strings.TrimSpace(string(said)))
 }
+
+// Inspect has guests wait for a debugger at addr. It returns the variable by which they withhold calls once they are marked as sealed.
+func (p *Program) Inspect(addr string) (variable string) {
+	p.Flags = append(p.Flags, "--inspect-brk="+addr)
+	return "SLUICE_SEAL_MARK=" + p.sealMark()
+}

@@ -8,6 +8,7 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"io"
 	"net"
 	"os"
 	"os/exec"
@@ -36,6 +37,10 @@ type Spec struct {
 	Port net.Listener
 	// KeptOutput is how many of its last bytes of output are kept.
 	KeptOutput int
+	// Output and Inspect are for a replay on a person's own machine. Output, if set, takes all that the process prints. Inspect, if set, leaves
+	// the sandbox out, since that would keep a debugger out too. It is the address at which a bundle's guest waits for one.
+	Output  io.Writer
+	Inspect string
 }
 
 // DataDir is the one directory that a process can use.
@@ -103,6 +108,9 @@ func (p *Process) spawn(ctx context.Context, spec Spec) (*exec.Cmd, error) {
 	cmd := exec.CommandContext(ctx, spec.Program)
 	cmd.Args, cmd.Dir, cmd.Env = []string{"sluice-sealed-" + c.Node.Name}, dir, append(spec.Env, launch.EnvSealed+"=1")
 	cmd.Stdout, cmd.Stderr, cmd.ExtraFiles = &p.output, &p.output, []*os.File{config, socket}
+	if spec.Output != nil {
+		cmd.Stdout, cmd.Stderr = spec.Output, spec.Output
+	}
 	cmd.SysProcAttr = proc.Tied(syscall.SIGKILL)
 	if p.guests, err = guests.Prepare(spec.Program, dir, c.Limits); err != nil {
 		return nil, err
@@ -114,7 +122,9 @@ func (p *Process) spawn(ctx context.Context, spec Spec) (*exec.Cmd, error) {
 		}
 		defer listener.Close()
 	}
-	if p.watcher, err = sandbox.Seal(cmd, spec.Allowance.Limits()); err != nil {
+	if spec.Inspect != "" {
+		p.leaveOpen(cmd, spec.Inspect)
+	} else if p.watcher, err = sandbox.Seal(cmd, spec.Allowance.Limits()); err != nil {
 		return nil, err
 	}
 	if err := cmd.Start(); err != nil {
@@ -122,6 +132,14 @@ func (p *Process) spawn(ctx context.Context, spec Spec) (*exec.Cmd, error) {
 		return nil, err
 	}
 	return cmd, nil
+}
+
+// leaveOpen gives the process a watcher that sees nothing.
+func (p *Process) leaveOpen(cmd *exec.Cmd, addr string) {
+	p.watcher, cmd.Env = new(sandbox.Watcher), append(cmd.Env, launch.EnvInspected+"=1")
+	if p.guests != nil {
+		cmd.Env = append(cmd.Env, p.guests.Inspect(addr))
+	}
 }
 
 // pipeOf returns a pipe that holds config. That is far smaller than a pipe's buffer.
@@ -141,8 +159,12 @@ var errExited = errors.New("it has exited")
 func (p *Process) run(ctx context.Context, cmd *exec.Cmd, spec Spec) {
 	defer close(p.done)
 	var work sync.WaitGroup
-	work.Go(func() { _ = p.watcher.Run() }) // If it fails, so does each attempt. A helper that has failed says why in its output.
-	work.Go(func() { spec.Allowance.Watch(ctx, p.PID, cmd.Dir, p.end) })
+	server := &guests.Server{Program: p.guests, Node: spec.Config.Node.Name}
+	if spec.Inspect == "" {
+		server.Allowance, server.Watcher = &spec.Allowance, p.watcher
+		work.Go(func() { _ = p.watcher.Run() }) // If it fails, so does each attempt. A helper that has failed says why in its output.
+		work.Go(func() { spec.Allowance.Watch(ctx, p.PID, cmd.Dir, p.end) })
+	}
 	if spec.Port != nil {
 		work.Go(func() {
 			calls := &twins{life: ctx, spec: spec, own: p.calls, place: make(chan struct{}, 1)}
@@ -152,7 +174,6 @@ func (p *Process) run(ctx context.Context, cmd *exec.Cmd, spec Spec) {
 		})
 	}
 	if p.guests != nil {
-		server := &guests.Server{Program: p.guests, Node: spec.Config.Node.Name, Allowance: &spec.Allowance, Watcher: p.watcher}
 		work.Go(func() { server.Serve(ctx, guestsPath(spec.Home), p.PID) })
 	}
 	_ = cmd.Wait() // Its state says how it ended.

@@ -70,5 +70,5 @@ func successor(s subject, saved, found *fleet.Comparison) *fleet.Comparison {
 	}
 	next := *found
 	next.Differences, next.Unfinished = masked(s, append(waiting, saved.Differences...)), saved.Unfinished
-	return cutToSize(next.Accepting(s.release.Accept))
+	return cutToSize(next.AcceptingOnly(s.Record.Accepts(s.release)))
 }

@@ -37,8 +37,9 @@ func (m Memo) sumUp(s subject, result fleet.Comparison) *fleet.Comparison {
 	for i := range result.Gaps {
 		result.Gaps[i].Route = s.Mask(result.Gaps[i].Route)
 	}
+	result.OldExits = result.Unfinished != "" && slices.ContainsFunc(m.try.sets, func(s set) bool { return s.over && s.exits > s.newExits })
 	result.Differences = masked(s, append(found, result.Differences...))
-	return cutToSize(result.Accepting(s.release.Accept))
+	return cutToSize(result.AcceptingOnly(s.Record.Accepts(s.release)))
 }
 
 // cutToSize leaves out the last differences. Those that wait come first.

@@ -30,7 +30,9 @@ type State struct {
 	Comparison comparison.Memo
 	// finished has the last report of each holder that has rehearsed all that it held then.
 	finished map[string]*control.Report
-	ended    bool
+	// refused has the routes on which the program has refused what the old release served.
+	refused []fleet.Refused
+	ended   bool
 }
 
 // Input is what a dry run depends on.
@@ -117,8 +119,8 @@ func (d *State) compare(f *diagnose.Fleet, last comparison.Memo) (ask []string) 
 		return nil
 	}
 	compared := comparison.Of(f, f.DryRun.Release.Number, last)
-	d.Comparison, d.Result.Comparison = compared.Memo, compared.Result
-	d.Result.Differs = compared.Result.Holds(f.DryRun.Release, f.Record.Spec.Rollout)
+	d.Comparison, d.Result.Comparison = compared.Memo, compared.Result.WithRefusals(d.refused, f.Record.Accepts(f.DryRun.Release))
+	d.Result.Differs = d.Result.Comparison.Holds(f.DryRun.Release, f.Record.Spec.Rollout)
 	if d.ended && compared.Waiting != nil {
 		d.ended, d.Result.Reason = false, compared.Waiting.String()
 	}
@@ -146,8 +148,9 @@ func (d *State) judge(m steps.Maker) (result fleet.DryRun) {
 			result.Verdict = "migrations: " + objection
 		}
 	}
-	result.Verdict = cmp.Or(result.Verdict, m.Rehearser.DryVerdict(number, all), startVerdict(m, number))
 	result.Rehearsal = rehearse.Total(all)
+	all, d.refused = m.Rehearser.SetRefusalsAside(number, all)
+	result.Verdict = cmp.Or(result.Verdict, m.Rehearser.DryVerdict(number, all), startVerdict(m, number))
 	return result
 }
 

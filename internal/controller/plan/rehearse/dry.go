@@ -2,7 +2,6 @@ package rehearse
 
 import (
 	"cmp"
-	"slices"
 
 	"sluice.dev/sluice/internal/controller/judge"
 	"sluice.dev/sluice/internal/controller/plan/wait"
@@ -46,8 +45,7 @@ func (p *Planner) TrialOrder(successor *node) *control.RehearsalOrder {
 
 // TrialVerdict judges a rollback's target. An older program may well lack a route, or turn away what the newer one accepts.
 func TrialVerdict(found control.Rehearsal) string {
-	found.Failures = slices.DeleteFunc(slices.Clone(found.Failures), func(f control.Failure) bool { return f.Fault == control.FaultRejection })
-	return judge.Rehearsed(control.Schema{}, found).Verdict()
+	return judge.Rehearsed(control.Schema{}, withoutRefusals(found)).Verdict()
 }
 
 // Sampling is the reason to wait for a holder's sample. Its findings are nil if it has reported none yet.

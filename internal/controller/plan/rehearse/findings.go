@@ -17,6 +17,8 @@ import (
 type Outcome struct {
 	// Verdict says why the rehearsal finds the release bad, if it does.
 	Verdict string
+	// Refused has the routes on which the release has refused what the old one served, if a person is to be asked about that.
+	Refused []fleet.Refused
 	// Sampling closes requests_rehearsed.
 	Sampling wait.Reason
 	// Ask names the holders whose sampling should be ending about now.
@@ -41,6 +43,7 @@ func (p *Planner) Judge(r fleet.Rollout, rejected bool) (_ fleet.Rollout, o Outc
 		r.Reruns++
 		reports = nil
 	}
+	reports, o.Refused = p.SetRefusalsAside(r.Release, reports)
 	finding, request := p.weigh(reports)
 	if r.Steps == 0 {
 		o.Verdict = p.blank(r.Release).Reason

@@ -50,6 +50,8 @@ func Plan(f *diagnose.Fleet, pool *place.Pool, in Input, last Memo) Repairs {
 	p := planner{f, in}
 	retirements := p.retry(pool)
 	replacements := pool.Fill(p.replacements())
+	p.startControl(pool)
+	p.doubtOld(pool)
 	// Safeguard: recovering an heir beside its giver.
 	heirs := p.recoverHeirs(pool)
 	r := p.provide(pool, last)
@@ -87,8 +89,12 @@ func (p planner) replacements() (needs []place.Need) {
 		}
 		r.Release = max(r.Release, p.Rollout.LatestNumber(n))
 		// The same host has the node's files, but may be what is wrong.
-		if ailsThere := n.Exited == 0 && (n.CannotSave || n.CannotRead() || place.Overcrowded(p.Fleet, n.On)); ailsThere || line.Move || p.LoopInDoubt(n) {
+		if ailsThere := n.Exited == 0 && (n.CannotSave || n.CannotRead() || place.Overcrowded(p.Fleet, n.On)); ailsThere || line.Move {
 			r.Prefer, r.Avoid = "", n.Host
+		}
+		// A rescue waits for this, so it does not wait itself.
+		if untried := p.HostToTry(n); untried != "" && untried != n.Host {
+			r.Prefer, r.Avoid, r.NotBefore = untried, n.Host, 0
 		}
 		needs = append(needs, r)
 	}

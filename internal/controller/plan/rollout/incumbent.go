@@ -24,7 +24,7 @@ func judgeIncumbent(f *diagnose.Fleet) fleet.Progress {
 	}
 	c, limits := incumbentCase(f), f.Record.Spec.Rollout.Thresholds
 	finding := judge.Judge(c, limits)
-	verdict, undecided := finding.Verdict(), false
+	verdict, undecided := finding.Verdict(), c.Undecided()
 	// The old release may have had the same fault. So that is no verdict, but the release does not pass while it lasts.
 	// Safeguard: no verdict on errors without a baseline.
 	if c.Trial.BaselineLost() {
@@ -46,7 +46,11 @@ func judgeIncumbent(f *diagnose.Fleet) fleet.Progress {
 	if t := f.Incumbent; t.Old != p.CompletedBefore(t.New) {
 		verdict += fmt.Sprintf("; that is against release %d, since release %d was still being judged", t.Old, p.CompletedBefore(t.New))
 	}
-	return f.Record.FailIncumbent(p, verdict)
+	cure := 0
+	if f.Trial.Old == f.Incumbent.New && f.Trial.Cures(limits) {
+		cure = f.Trial.New
+	}
+	return f.Record.FailIncumbent(p, verdict, cure)
 }
 
 // incumbentCase gathers the evidence on the release that is on trial.

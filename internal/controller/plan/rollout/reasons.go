@@ -28,6 +28,7 @@ type (
 	unpromoted struct{ stop fleet.Stage }
 	// checkSilent quotes the failure of a check that gave no answer.
 	checkSilent   struct{ failure string }
+	checkFailed   struct{ failure string }
 	checksAwaited struct{}
 )
 
@@ -37,6 +38,7 @@ func (r watching) String() string {
 
 func (r unpromoted) String() string  { return stopName(r.stop) + " waits for an operator to promote it" }
 func (r checkSilent) String() string { return r.failure }
+func (r checkFailed) String() string { return r.failure + ", and is being asked again" }
 func (checksAwaited) String() string { return "waiting for the answers" }
 
 // The evidence that a release may lack, and its rest for that.

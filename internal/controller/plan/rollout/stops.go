@@ -141,6 +141,8 @@ func checksOf(f *diagnose.Fleet) (c Checks) {
 	switch {
 	case last.Silence != "":
 		c.Waiting = checkSilent{last.Silence}
+	case last.Doubt != "":
+		c.Waiting = checkFailed{last.Doubt}
 	case outdated, f.Since(last.Answered) >= timing.Evidence:
 		c.Waiting = checksAwaited{}
 	}

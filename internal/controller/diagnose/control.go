@@ -1,0 +1,57 @@
+package diagnose
+
+import (
+	"time"
+
+	"sluice.dev/sluice/internal/controller/timing"
+)
+
+// A failed start may be the fault of a host, or of a service that every release needs. So the newest release
+// is blamed only once the old one has started where it has not. The node that shows this is a control.
+
+// NeedsControl reports whether the newest release's failed starts are judged that way. A first release, a preview and a rollback have no standard.
+func (d *Fleet) NeedsControl() bool { return d.Compared() && !d.Reached() }
+
+// StartsFailingSince returns the hosts on which the newest release has failed to start, or looks about to, since it was last ready.
+// Each has the instant at which the first such start began. It is empty until a verdict may be near.
+func (d *Fleet) StartsFailingSince() map[string]time.Duration {
+	release, timeout := d.Newest.Number, d.Record.Spec.Rollout.Thresholds.ReadyTimeout
+	late := d.Nodes.Filter(func(n *Node) bool {
+		return d.Ready[release] == 0 && d.IsNew(n) && n.Report == nil && n.Exited == 0 && d.StartTime(n.Node) >= timeout/2
+	})
+	if len(late) == 0 && d.Charges.Releases[release].StartFailures.Count < timing.Misstarts {
+		return nil
+	}
+	since := d.Losses.FailingSince(release, d.Ready[release])
+	for _, n := range late {
+		if first, failed := since[n.Host]; !failed || n.Born < first {
+			since[n.Host] = n.Born
+		}
+	}
+	return since
+}
+
+// ControlHasStarted reports whether the old release has started on one of those hosts since.
+func (d *Fleet) ControlHasStarted(failing map[string]time.Duration) bool {
+	for host, since := range failing {
+		if d.ReadyOn(host, d.Predecessor()) > since {
+			return true
+		}
+	}
+	return false
+}
+
+// OldStartsBetter reports whether the newest release is to blame for its failed starts.
+func (d *Fleet) OldStartsBetter() bool {
+	old, release := d.Predecessor(), d.Newest.Number
+	failing := d.StartsFailingSince()
+	shared := false
+	for _, since := range failing {
+		shared = shared || d.Losses.FailedToStartSince(old, since) || d.Charges.Releases[old].StartFailures.Last > since
+	}
+	// The old release may only be the first to start once an outage is over.
+	// Safeguard: a canary gets another start after an outage.
+	untried := shared && !d.Losses.FailedToStartSince(release, d.Ready[old])
+	// Safeguard: a failure to start is a verdict only where the old release starts.
+	return d.ControlHasStarted(failing) && !untried
+}

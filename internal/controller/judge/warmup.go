@@ -1,0 +1,100 @@
+package judge
+
+import (
+	"fmt"
+	"maps"
+	"slices"
+	"time"
+
+	"sluice.dev/sluice/internal/protocol/evidence"
+)
+
+// Every new process of an app may fail for some seconds, as while it fills a cache. The old release's nodes are past that, so
+// a young node is compared with what they did at its age. Its failures until then prove nothing, either way.
+
+// warmUpMargin is how many times the old release's warm-up a new node may take.
+const warmUpMargin = 2
+
+// warmUp follows that of both releases.
+type warmUp struct {
+	// old has that of each node of the old release, and usual is the upper quartile of those.
+	old   map[string]time.Duration
+	usual time.Duration
+	// excused is when a failure was last set aside. outgrown says that some node of the new release has warmed up, or has had its time.
+	excused  time.Duration
+	outgrown bool
+}
+
+func (w *warmUp) noteOld(node string, took time.Duration) {
+	took = min(took, evidence.LongestWarmUp)
+	if before, heard := w.old[node]; heard && before == took {
+		return
+	}
+	// Most apps have none, and a thousand nodes need no sorting for that.
+	if w.old[node] = took; took > 0 || w.usual > 0 {
+		all := slices.Sorted(maps.Values(w.old))
+		w.usual = all[len(all)*3/4]
+	}
+}
+
+// youth is a node of the new release that may be warming up.
+type youth struct {
+	// since is when it first reported a call.
+	since time.Duration
+	// aside has the last report of each series whose calls are not counted yet.
+	aside map[evidence.Key]evidence.Series
+}
+
+// whileYoung returns the series of a report that are to count now. Failures that have not ended with the node's youth count then.
+func (t *Trial) whileYoung(s *source, all []evidence.Series) (counted []evidence.Series) {
+	y, w := &s.youth, &t.warmUp
+	if w.usual == 0 && len(y.aside) == 0 {
+		return all
+	}
+	if y.since == 0 && len(all) > 0 {
+		y.since, y.aside = t.now, map[evidence.Key]evidence.Series{}
+	}
+	young := t.now-y.since < warmUpMargin*w.usual
+	for _, series := range all {
+		if t.line(series.Key) == nil {
+			continue
+		}
+		before, waited := y.aside[series.Key]
+		if !waited {
+			before.Counts = s.counts[series.Key]
+		}
+		more := series.Since(before.Counts)
+		delete(y.aside, series.Key)
+		switch fails := more.Faults[evidence.Failed].Hits+series.Stuck > 0; {
+		case young && (fails || waited && more.Calls == 0) && series.Work != evidence.Migrations && series.Work != evidence.Invariants:
+			y.aside[series.Key], w.excused = series, t.now
+			continue
+		case waited && !fails: // It has warmed up, so the calls until then never count.
+			before.Stuck, w.outgrown = s.counts[series.Key].Stuck, true
+			s.counts[series.Key] = before.Counts
+		}
+		counted = append(counted, series)
+	}
+	if !young && y.since != 0 {
+		w.outgrown = true
+		for _, l := range t.lines {
+			if series, waited := y.aside[l.key]; waited {
+				counted = append(counted, series)
+			}
+		}
+		clear(y.aside)
+	}
+	return counted
+}
+
+// warming holds a release whose first nodes fail as the old one's did, until one of them has shown whether that ends.
+func (c Case) warming() Finding {
+	w := &c.Trial.warmUp
+	if w.excused == 0 || w.outgrown || c.Rollback {
+		return Finding{}
+	}
+	return Finding{
+		Outcome: Doubtful, Patience: atLength, Urgent: c.Trial.now-w.excused < mustLast,
+		Reason: fmt.Sprintf("its new nodes fail or hang, as the old release's did for their first %s", w.usual.Round(time.Second)),
+	}
+}

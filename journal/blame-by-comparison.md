@@ -1,0 +1,58 @@
+# Blame only by comparison
+
+## The problem
+
+Nine known issues said that a release was blamed for something that it had not done, or passed although nothing was known. Each earlier mend had moved a threshold: three hosts in place of one,
+a second host for a crash loop. A threshold only says how much bad luck it takes.
+
+**The rule.** A release is blamed only if the old one does better at the same time, or did at the same age. Otherwise it waits, as unknown. A change of behaviour is a question for a person.
+
+## What follows from it
+
+| issue | before | now | test |
+| --- | --- | --- | --- |
+| GATE1, K2.7 | Three failed starts were `never ready`. | A **control**, an empty node of the old release, must start on a host where the new one has failed. | `TestThreeBadHostsBringNoVerdict`, `TestAnOutageThatOnlyACanarysStartsMeetIsNoVerdict` |
+| GATE1 | A crash loop on two hosts sent its cells to the next release, even a held one. | Every host that has room is tried first, with no pause between them. | `TestSeveralHostsOnWhichNodesDieTakeNoCellsPastAStage` |
+| HOLD4 | A cache that took 5 s to fill was `hangs`. | Nodes report how long they failed before they first worked. A new node gets twice the old release's time. | `TestAReleaseIsNotBlamedForAWarmUpThatTheOldOneHadToo` |
+| HOLD5 | The fix for a release that no longer starts waited as `unfinished`. | It goes out uncompared, once the old release has failed to start beside it. | `TestAFixGoesOutUncomparedOnlyIfTheOldReleaseNoLongerStarts` |
+| HOLD6 | A 404 on purpose was `rejections`. | It is a row among the differences. Once that is accepted, the canary does not count the route's refusals. | `TestARehearsalsRefusalIsOneMoreDifference`, `TestRefusalsThatWereAcceptedAreNoVerdict` |
+| HOLD7 | One 503 from a check was a verdict. | Three failed rounds are. Fewer hold the rollout until three in a row have passed. | `TestChecksMustFailThreeTimesForAVerdict` |
+| K2.9 | A costly release passed during a flood. | It stays on trial until the flood or the overload ends, and is judged then. | `TestACostlyReleaseIsNeitherBlamedNorClearedDuringAFlood` |
+| K2.11 | A setting was rolled back with the program that it cured. | It is spared if it does, at that moment, all that the program fails at. | `TestASettingThatCuresItsProgramGoesOn` |
+| K2.13 | A program that came back never finished its trial. | Its baseline is set aside for a day, and taken up by a rollback to it. | `TestAProgramThatComesBackFinishesItsTrial`, `TestAProgramThatComesBackIsNotBlamedForBeingSlowerThanItsFix` |
+
+## Options
+
+Only the chosen ones were built, but for the first way of setting a warm-up aside.
+
+| question | chosen | rejected, and why |
+| --- | --- | --- |
+| When a control starts | At the third failed start, or halfway through `readyTimeout`, so that the verdict is hardly later. | At the verdict: a node that never reports is given up by then, and the next takes another timeout. At each failed start: more work in trouble. |
+| A crash loop on many hosts | Try them all. It costs one start and one crash a host. | A node of the new release as a witness: a fault that only nodes with these cells meet would clear the host. |
+| What is known of a warm-up | The node notes the failures that began before a route's first success. The upper quartile of the old nodes counts. | Excuse every node's first 30 s: each bad release would get its verdict that much later. Excuse it if the old release has ever hung: that is no comparison. |
+| HOLD5 | Real nodes decide, through the trial that rescues already had. | Go by the sealed processes alone: a program that merely cannot be sealed would let its successor out uncompared. |
+| HOLD6 | Make the rehearsal's refusal a row. | Drop it, as a rollback's trial does: a route that needs the network is rehearsed, but not compared. With `--urgent` or `compare: report` nobody would be asked, so there it is still a verdict. |
+| A check that fails now and then | Failures add up until three rounds in a row pass. | Three failures in a row: a check that alternates would hold the rollout for ever. |
+| K2.13 | The third way of [that entry](one-state-for-a-release.md). | Its other two gave false verdicts. |
+
+**A wrong first version** dropped a young node's failures. A release that then failed for ever got no verdict: every cell had failed already, so none was left for the fair sample.
+They are now kept aside, and count if the route has not worked by the end of the node's youth.
+
+**Costs.** A release that never starts gets no verdict while the old one does not start either, and its rollout waits. A dry run, a preview and a rollback have no control.
+Nodes of 0.5.0 report no warm-up, so the first release after them is judged as before. If one route's refusals are accepted, those of requests that have no route of their own are not judged.
+
+## What no fix can reach
+
+**An exit whose status is lost (K2.12).** Take two runs, in which the supervisor and `sluice-parent` are killed. In one the app then calls `os.Exit`, and in the other its node is killed with them.
+The kernel gives a status only to a parent or to the holder of a pidfd, and both are dead. The node runs no code of Sluice's in either run, so its files and its log are the same. Any rule gives both runs one answer,
+and killing a host's processes must not condemn a release. So it is unknown, and is treated as any lost node is: a canary's watch begins again, and the next exit has a parent to see it.
+
+**A crash that a host causes (GATE1).** A host with bad memory that ends one process with `SIGSEGV` leaves just what a release that crashes once in a million calls leaves. A control proves nothing, since neither need happen again.
+`crashes: 0` asks for a verdict on that. If the old release's nodes crash too, that is an excuse already.
+
+## What is left
+
+These need a witness that can serve: the old release, started again, running what has just failed. That would settle reads. It cannot settle a write that calls another service, since the call would be made twice.
+
+- An outage or costlier requests after the old release is gone (K2.7). The old release did do better at that age, so the rule allows the verdict. [Excusing it](outages-without-a-witness.md) lost all 33 late faults.
+- An earlier release's damage to an idle cell, and letters that a bad release posted and never tried (K2.11).

@@ -13,7 +13,7 @@ func init() {
 		removal
 		foundBy string
 	}{
-		{removal{"a release is never ready only on several hosts", "failed < timing.Misstarts", "failed < 0"}, "TestOneHostOnWhichNoNodeGetsReadyBringsNoVerdict"},
+		{removal{"a release is never ready only on several hosts", "failed < timing.Misstarts", "failed < 0"}, "TestOneBadHostBringsAFirstReleaseNoVerdict"},
 		{removal{"a line's deaths on one host are that host's", " && !d.LoopInDoubt(n)", ""}, "TestAHostOnWhichNodesDieTakesNoCellsPastAStage"},
 	} {
 		mutants, scripted[m.safeguard] = append(mutants, m.removal), m.foundBy
@@ -39,6 +39,19 @@ func TestOneHostOnWhichNoNodeGetsReadyBringsNoVerdict(t *testing.T) {
 			})
 		}
 	}
+}
+
+// A first release has no old one to be compared with.
+func TestOneBadHostBringsAFirstReleaseNoVerdict(t *testing.T) {
+	scenario(t, 2, func(b *testbed) {
+		b.set(func() { b.hosts[0].spoils = unready })
+		b.apply("nodes: 1")
+		b.deploy(good, fleet.Options{})
+		b.awaitDone("notes", time.Minute)
+		if verdict := b.status("notes").Verdict; verdict != "" {
+			t.Error(verdict)
+		}
+	})
 }
 
 func TestAHostOnWhichNodesDieTakesNoCellsPastAStage(t *testing.T) {

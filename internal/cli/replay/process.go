@@ -66,7 +66,7 @@ func start(ctx context.Context, o Options, home string, fixedTimes bool) (p proc
 		return p, fmt.Errorf("this machine cannot seal the app, and only --inspect runs it unsealed: %w", err)
 	}
 	spec.Env = environment(seals.DataDir(spec.Home), o.File.Env)
-	spec.Allowance = sandbox.Allowance{MemoryBytes: 2*int64(limits.Memory) + 64<<20, DiskBytes: 2 * int64(limits.Disk), KeepPriority: true}
+	spec.Allowance = sandbox.Allowance{MemoryBytes: 2*int64(limits.Memory) + 64<<20, DiskBytes: 2 * int64(limits.Disk)}
 	spec.Config = launch.Config{
 		Fleet: o.File.Name, FixedTimes: fixedTimes, Node: lease.Node{Name: processName}, Limits: limits.Launch(), Credentials: rpc.Credentials{Token: rand.Text()},
 	}

@@ -17,7 +17,7 @@ func (d *Fleet) NeedsControl() bool { return d.Compared() && !d.Reached() }
 func (d *Fleet) StartsFailingSince() map[string]time.Duration {
 	release, timeout := d.Newest.Number, d.Record.Spec.Rollout.Thresholds.ReadyTimeout
 	late := d.Nodes.Filter(func(n *Node) bool {
-		return d.Ready[release] == 0 && d.IsNew(n) && n.Report == nil && n.Exited == 0 && d.StartTime(n.Node) >= timeout/2
+		return d.Ready[release] == 0 && d.IsNew(n) && n.Report == nil && n.Exited == 0 && d.StartTime(n.Node, n.On.Allowance) >= timeout/2
 	})
 	if len(late) == 0 && d.Charges.Releases[release].StartFailures.Count < timing.Misstarts {
 		return nil

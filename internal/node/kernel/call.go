@@ -117,7 +117,6 @@ func (c *Call) RunApp(e Event, f func(context.Context) error) error {
 			return err
 		}
 	}
-	// Safeguard: a migration is committed before a handler can ask.
 	if c.mustMigrateApart() {
 		return errMigratesApart
 	}

@@ -72,6 +72,7 @@ func (c *Call) migrate() error {
 // uncommitted. And a restore needs the state between a backfill and the app's write, to tell which of them filled a new column.
 func (c *Call) mustMigrateApart() bool {
 	ofRows, had := c.View.migrationsOfRows, c.DB.Migrations()
+	// Safeguard: a migration is committed before a handler can ask.
 	return ofRows != nil && had < len(c.App.Migrations) && !IsEmpty(c.View.Info()) && (c.App.Has(app.OnAsk) || int64(had) < ofRows.Load())
 }
 

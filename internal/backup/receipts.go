@@ -12,7 +12,7 @@ func (c *creator) copyReceipts(ctx context.Context) error {
 	if err != nil || len(receipts) == 0 {
 		return err
 	}
-	if c.Backup.Receipts, err = c.put(ctx, dataKey, receipts); c.Backup.Receipts != c.last.Receipts {
+	if c.Receipts, err = c.put(ctx, dataKey, receipts); c.Receipts != c.last.Receipts {
 		c.NewBytes += int64(len(receipts))
 	}
 	return err

@@ -20,10 +20,13 @@ import (
 
 	"sluice.dev/sluice/internal/base/bucket"
 	"sluice.dev/sluice/internal/base/clock"
+	"sluice.dev/sluice/internal/base/handshake"
 	"sluice.dev/sluice/internal/base/quota"
 	"sluice.dev/sluice/internal/base/record"
 	"sluice.dev/sluice/internal/base/rpc"
 	"sluice.dev/sluice/internal/base/telemetry"
+	"sluice.dev/sluice/internal/base/threads"
+	"sluice.dev/sluice/internal/gateway/door"
 	"sluice.dev/sluice/internal/gateway/front"
 	"sluice.dev/sluice/internal/protocol/address"
 	"sluice.dev/sluice/internal/protocol/cluster"
@@ -67,7 +70,7 @@ type Config struct {
 	StopDelay time.Duration
 	// Ready, unless nil, answers /readyz for a host that names no fleet.
 	Ready func() error
-	// OnServing, unless nil, is given a function that fails while the gateway is cut off from the nodes and others are not.
+	// OnServing, unless nil, is given a function that fails while the gateway is cut off from the nodes, or overloaded, and others are not.
 	OnServing func(duty func() error)
 	// Doubt is as in link.Client.
 	Doubt func() time.Duration
@@ -142,13 +145,18 @@ func Run(ctx context.Context, c Config) error {
 		g.accessLog = openAccessLog(c.AccessLog, c.Metrics)
 		defer g.accessLog.close()
 	}
+	turns := handshake.NewTurns(threads.Cores())
+	entrance := door.New(c.Listener, door.Load{Cores: threads.Cores(), Waiting: turns.Waiting, Spent: turns.Spent, Saturated: threads.Saturated})
+	load := newOverload(c, entrance, store, log)
 	if c.Peers != nil {
+		answerPulses(c.Peers, load)
 		rpc.Handle(c.Peers, logs.SearchPath, g.search)
 	}
 	if c.OnServing != nil {
 		reach := &cutoff.Gateway{Name: c.Name, Store: store, Routes: g.table, Log: log}
 		go reach.Run(ctx)
-		c.OnServing(reach.Ready)
+		go load.run(ctx)
+		c.OnServing(func() error { return cmp.Or(reach.Ready(), load.ready()) })
 	}
 	server := &http.Server{
 		Handler:           g.serveUntil(c.Stopping, c.Ready),
@@ -157,12 +165,14 @@ func Run(ctx context.Context, c Config) error {
 		HTTP2:    &http.HTTP2Config{WriteByteTimeout: mostSavedTime},
 		ErrorLog: slog.NewLogLogger(log.Handler(), slog.LevelDebug),
 	}
-	var accepted net.Listener = limitConnections(c.Listener, connections, server)
-	if c.TLS != nil {
+	var accepted net.Listener
+	if c.TLS == nil {
+		accepted = limitConnections(c.Listener, connections, server)
+	} else {
 		allowHTTP2Fields(server)
 		secure := c.TLS.Clone()
 		secure.NextProtos = []string{"h2", "http/1.1"}
-		accepted = front.Secure(accepted, secure)
+		accepted = front.Secure(limitConnections(entrance, connections, server), secure, turns)
 	}
 	listener, failed := front.Listen(accepted, server), make(chan error, 1)
 	go func() { failed <- server.Serve(listener) }()

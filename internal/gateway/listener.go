@@ -50,8 +50,9 @@ type limitedListener struct {
 	// wanted says that a connection waits for room.
 	wanted atomic.Bool
 	conns  sync.Map // Its keys are *countedConns.
-	// idlest is what is left of the last sweep's finds, in order. Only Accept uses it.
+	// idlest is what is left of the last sweep's finds, in order. Only Accept uses it, and swept.
 	idlest []idleConn
+	swept  time.Time
 }
 
 type idleConn struct {
@@ -135,7 +136,9 @@ func (l *limitedListener) Accept() (net.Conn, error) {
 // closeIdlest reports whether a connection had been idle for long enough to be closed.
 func (l *limitedListener) closeIdlest() bool {
 	unused := func(c idleConn) bool { return c.idleSince.Load() == c.since }
-	if !slices.ContainsFunc(l.idlest, unused) {
+	// A sweep looks at every connection, so a crowd must not bring on one for each newcomer.
+	if !slices.ContainsFunc(l.idlest, unused) && time.Since(l.swept) >= l.sweepEvery {
+		defer func() { l.swept = time.Now() }()
 		l.idlest = nil
 		before := int64(time.Since(origin) - l.leastIdle)
 		for key := range l.conns.Range {

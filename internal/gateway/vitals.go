@@ -11,14 +11,17 @@ import (
 	"sluice.dev/sluice/internal/protocol/host"
 )
 
-// AnswerPulses lets the leader time the gateway as it does a host. The answer tells only of the gateway's own load.
-func AnswerPulses(mux *http.ServeMux) {
+// answerPulses lets the leader time the gateway as it does a host. The answer tells only of the gateway's own load.
+func answerPulses(mux *http.ServeMux, load *overload) {
 	began := time.Now()
 	rpc.Handle(mux, host.PulsePath, func(ctx context.Context, _ struct{}) (host.Vitals, error) {
 		rpc.ShowLoss(ctx)
 		var usage syscall.Rusage
 		err := syscall.Getrusage(syscall.RUSAGE_SELF, &usage)
 		up := time.Since(began)
-		return host.Vitals{Uptime: up, Sampled: up, Own: time.Duration(usage.Utime.Nano() + usage.Stime.Nano()), Cores: threads.Cores()}, err
+		return host.Vitals{
+			Uptime: up, Sampled: up, Own: time.Duration(usage.Utime.Nano() + usage.Stime.Nano()), Cores: threads.Cores(),
+			Refusing: load.isRefusing(), Welcoming: load.isWelcoming(),
+		}, err
 	})
 }

@@ -7,6 +7,7 @@ import (
 	"crypto/tls"
 	"net"
 	"sync/atomic"
+	"time"
 )
 
 // Turns lets some handshakes compute at a time. A handshake has a turn from the end of one read until it next
@@ -14,13 +15,23 @@ import (
 type Turns struct {
 	computing chan struct{}
 	// door lets only one new handshake queue for a turn. So a handshake that has begun does not wait behind the whole crowd again.
-	door chan struct{}
+	door           chan struct{}
+	waiting, spent *atomic.Int64
 }
 
 // NewTurns leaves a quarter of a process's cores to its other work.
 func NewTurns(cores int) Turns {
-	return Turns{computing: make(chan struct{}, max(cores*3/4, 1)), door: make(chan struct{}, 1)}
+	return Turns{
+		computing: make(chan struct{}, max(cores*3/4, 1)), door: make(chan struct{}, 1),
+		waiting: new(atomic.Int64), spent: new(atomic.Int64),
+	}
 }
+
+// Waiting counts the handshakes that wait for a turn.
+func (t Turns) Waiting() int { return int(t.waiting.Load()) }
+
+// Spent adds up the turns that have ended.
+func (t Turns) Spent() time.Duration { return time.Duration(t.spent.Load()) }
 
 // Server returns the server's end of a connection, which must be given to Run before any other use.
 func (t Turns) Server(raw net.Conn, config *tls.Config) *tls.Conn {
@@ -50,6 +61,7 @@ type conn struct {
 	turns              Turns
 	speaksFirst, begun bool
 	hasTurn, shaken    atomic.Bool
+	turnBegan          time.Time
 }
 
 func (c *conn) NetConn() net.Conn { return c.Conn }
@@ -69,6 +81,8 @@ func (c *conn) Write(p []byte) (int, error) {
 }
 
 func (c *conn) takeTurn() {
+	c.turns.waiting.Add(1)
+	defer c.turns.waiting.Add(-1)
 	if c.begun {
 		c.turns.computing <- struct{}{}
 	} else {
@@ -76,12 +90,13 @@ func (c *conn) takeTurn() {
 		c.turns.computing <- struct{}{}
 		<-c.turns.door
 	}
-	c.begun = true
+	c.begun, c.turnBegan = true, time.Now()
 	c.hasTurn.Store(true)
 }
 
 func (c *conn) endTurn() {
 	if c.hasTurn.Load() && c.hasTurn.Swap(false) {
+		c.turns.spent.Add(int64(time.Since(c.turnBegan)))
 		<-c.turns.computing
 	}
 }

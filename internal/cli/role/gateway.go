@@ -65,7 +65,6 @@ func (g Gateway) Run(ctx context.Context, c Common) error {
 		if g.AccessLog {
 			accessLog = collectedOutput()
 		}
-		gateway.AnswerPulses(p.mux)
 		p.servePeers()
 		// Clients are served without waiting for this, which may itself wait for the store.
 		join := func(duty func() error) {

@@ -31,7 +31,9 @@ func (j GatewayJudge) Next(now time.Duration, gateways, hosts []Reading) Gateway
 	}
 	next.strict = j.strict.Next(now, all)
 	for _, r := range gateways {
-		if v := next.judge.Of(gatewayMark + r.Name); v.Ailing() {
+		if r.heard() && r.Vitals.Refusing {
+			next.Slow[r.Name] = "it is overloaded, and refuses some new connections"
+		} else if v := next.judge.Of(gatewayMark + r.Name); v.Ailing() {
 			next.Slow[r.Name] = v.Sign
 		} else if v := next.strict.Of(gatewayMark + r.Name); v.Ailing() {
 			next.Overloaded[r.Name] = v.Sign

@@ -19,6 +19,7 @@ func TestALoneGatewayIsComparedWithTheHosts(t *testing.T) {
 		want           string
 	}{
 		"that loses packets": {lossy, sound, "answers take up to 204ms"},
+		"that refuses":       {func(r *Reading) { loaded(r); r.Vitals.Refusing = true }, sound, "it is overloaded, and refuses some new connections"},
 		"that is far away":   {delayed, sound, ""},
 		"that is silent":     {silent, sound, ""},
 		"under its own load": {both(lossy, loaded), sound, ""},

@@ -5,12 +5,11 @@ import (
 	"net"
 
 	"sluice.dev/sluice/internal/base/handshake"
-	"sluice.dev/sluice/internal/base/threads"
 )
 
 // Secure returns a listener of TLS whose handshakes take turns. Only Listen may serve it.
-func Secure(inner net.Listener, config *tls.Config) net.Listener {
-	return secureListener{inner, config, handshake.NewTurns(threads.Cores())}
+func Secure(inner net.Listener, config *tls.Config, turns handshake.Turns) net.Listener {
+	return secureListener{inner, config, turns}
 }
 
 type secureListener struct {

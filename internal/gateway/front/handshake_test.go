@@ -11,6 +11,7 @@ import (
 	"testing/synctest"
 	"time"
 
+	"sluice.dev/sluice/internal/base/handshake"
 	"sluice.dev/sluice/internal/base/threads"
 	"sluice.dev/sluice/internal/testkit"
 )
@@ -29,7 +30,7 @@ func TestHandshakesTakeTurnsAndSlowClientsKeepNone(t *testing.T) {
 			defer computing.Add(-1)
 			<-computed
 			return &issuer.TLS.Certificates[0], nil
-		}}), server)
+		}}, handshake.NewTurns(threads.Cores())), server)
 		go func() { _ = server.Serve(front) }()
 		for range 2 * turns {
 			stalled := p.dial()

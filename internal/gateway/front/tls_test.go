@@ -13,6 +13,7 @@ import (
 	"testing/synctest"
 	"time"
 
+	"sluice.dev/sluice/internal/base/handshake"
 	"sluice.dev/sluice/internal/testkit"
 )
 
@@ -30,7 +31,7 @@ func overTLS(t *testing.T, test func(t *testing.T, p *pipes, front *Listener)) {
 			_, _ = fmt.Fprint(w, fronted, " ", r.TLS.ServerName)
 		})
 		p := &pipes{conns: make(chan net.Conn), closed: make(chan struct{})}
-		front := Listen(Secure(p, &tls.Config{Certificates: issuer.TLS.Certificates, SessionTicketsDisabled: true}), server)
+		front := Listen(Secure(p, &tls.Config{Certificates: issuer.TLS.Certificates, SessionTicketsDisabled: true}, handshake.NewTurns(1)), server)
 		go func() { _ = server.Serve(front) }()
 		test(t, p, front)
 		_ = server.Close()

@@ -34,6 +34,9 @@ type Vitals struct {
 	Taken   time.Duration `json:"taken"`
 	// Fetched counts the bytes that it has read for warm copies.
 	Fetched int64 `json:"fetched,omitempty"`
+	// Refusing says that a gateway is so overloaded that it turns new connections away, and Welcoming that one is ready and does not.
+	Refusing  bool `json:"refusing,omitempty"`
+	Welcoming bool `json:"welcoming,omitempty"`
 }
 
 // Since returns the sums over the time since earlier vitals. They are zero if the supervisor has restarted meanwhile.

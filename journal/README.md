@@ -196,6 +196,8 @@ when it was written. [The manual](../README.md#documentation) describes the prod
 | [One outbox for a cell, numbered by size](cell-sockets.md) |  |
 | [A gateway's sockets on one cell share a poll](crowds.md) |  |
 | [Crowds of connections](crowds-of-connections.md) |  |
+| [A gateway that is offered more than it can serve](gateway-spikes.md) |  |
+| [A node that is offered more than it can serve](node-overload.md) |  |
 | [A clean close means that the messages are saved](clean-close.md) |  |
 | [One try of `send` is one exchange](one-exchange.md) |  |
 | [A request ends by its range's age](request-terms.md) |  |

@@ -53,3 +53,14 @@ Until its time is up, such a read cannot be told from one that computes for a se
 Go cannot stop a goroutine afterwards. So within one process, only a limit of two computing reads for every cell would pass, and that undoes [reads on snapshots](reads-on-snapshots.md).
 
 Replacing the node would free the cores only until the cell's next reads came, and then again for as long as its clients kept asking. Neither was built. In the script, other cells' requests all succeed.
+
+## Reads now begin with half of the cores
+
+The argument above missed that a cell can earn the other cores. Its reads get half of them, and at least two, until one has ended in time. Reads that only wait are let go once the process has been seen
+three times in a row with fewer busy goroutines than that. A read that ran out of time still counts, since it may still run. The cell begins anew whenever it has been idle.
+
+The sixth script now passes: the cell kept 2 of 4 cores, and other cells' median stayed at 2 ms. Its first run failed, with a third thread runnable in two samples of ten, on a machine with a load of 170.
+The next read was looking for room every millisecond, so that pause now grows to 50 ms. The run after that passed, but the load differed too.
+
+**Cost.** Four reads of a second each that come together to an idle cell, on four cores, take two seconds. **What is left:** a cell whose other reads keep ending has earned every core, and can then spin on them. So can any cell on a node of two cores.
+`TestReadsThatMayAllSpinGetHalfOfTheCores` tests the rule.

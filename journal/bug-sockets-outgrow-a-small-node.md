@@ -23,7 +23,12 @@ By a heap profile, most of the difference is the cells' blocks and their recent 
 | 13,107 | 20 KiB | 1,748 | 157 | 150 s |
 | 4,000 | 66 KiB | 0 | 6, for a cause that was not found | within 5 s |
 
-**Why it is open.** The first is about the strictest rule that leaves a node of 2 GiB its 100,000 sockets, and it does not help. The second would leave that node 32,000.
-A cure probably has to make the cache and the unpacked commits give way to sockets, and pace the work that follows a failover. Whether 100,000 sockets stall a node of 2 GiB was not run.
+The first is about the strictest rule that leaves a node of 2 GiB its 100,000 sockets, and it does not help. The second would leave that node 32,000.
 
-**Test.** `TestSERVE43ANodeTakesNoMoreSocketsThanItsMemoryHolds` shows that they are admitted. It does not show the stall.
+**Fix.** Both charged every socket alike, though most of the cost is its cell's. A socket now counts 10 KiB, and a cell that has any 20 KiB, against half of `limits.memory`. So a node of 2 GiB takes
+100,000 sockets on up to 2,400 cells, or 35,000 with a cell each. Sockets that move in with their cells are never refused.
+
+In one run on a busy machine, a node of 256 MiB was offered 12,000 sockets with a cell each, and killed three times. It took 4,370, and 4,444 in the end, since new ones got in before the old were back.
+Its processes peaked at 206 to 225 MiB. No socket was closed, and none of 20 requests a second failed.
+
+**Test.** `TestANodeTakesNoMoreSocketsThanItsMemoryHolds`.

@@ -25,6 +25,7 @@ import (
 	"sluice.dev/sluice/internal/node/delivery"
 	"sluice.dev/sluice/internal/node/formfiles"
 	"sluice.dev/sluice/internal/node/mail"
+	"sluice.dev/sluice/internal/node/sched"
 	"sluice.dev/sluice/internal/node/sealed"
 	"sluice.dev/sluice/internal/protocol/broker"
 	"sluice.dev/sluice/internal/protocol/control"
@@ -48,6 +49,7 @@ func RunLoaded(load func(launch.Config) (app.Runtime, error)) error {
 		return err
 	}
 	workers.Yielding.Store(true)
+	sched.OwnsProcess.Store(true)
 	threads.Follow(context.Background(), config.Limits.Cores)
 	go budgetMemory(config.Limits.MemoryBytes) // A collection of a large heap must not delay the start.
 	runtime, err := load(config)

@@ -11,6 +11,7 @@ func TestOneCellTakesAllWithoutEachSafeguard(t *testing.T) {
 		{"a slow cell's askers give way", "g.inside < g.most", "true", "TestAStuckCellsAskersGiveWayToOtherCells"},
 		{"a cell that keeps answering is only busy", "< slowAfter", "< 0", "TestOnlyACellThatHasStoppedAnsweringHasTooManyAskers"},
 		{"an asker with a short deadline is left to go on", "sched.EndsSoon(ctx)", "false", "TestAskersWithAShortDeadlineGoOnThoughTheyFillTheNode"},
+		{"the backlog of a failover is no flood", "g.catchingUp()", "false", "TestTheBacklogOfAFailoverIsNoFlood"},
 		{"work that frees places does not wait for one", "len(g.line) > 0", "false", "TestAskersThatHaveEveryPlaceDoNotKeepMigrationsOut"},
 	})
 }

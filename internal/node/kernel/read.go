@@ -72,6 +72,9 @@ func readOnce[T any](caller context.Context, k *Live, class sched.Class, cell st
 	}
 	defer v.moved.Release()
 	o, readErr := supervise(k, v, snapshot.Context(), nil, func() outcome[T] { return work(k, v, j.Job) })
+	if errors.Is(context.Cause(ctx), ErrTimeout) {
+		reader.NoteOutOfTime()
+	}
 	span := k.traceRun(v, "handler", j.Arrived, o.err)
 	switch {
 	case errors.Is(o.err, errTenureOver):

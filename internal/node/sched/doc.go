@@ -10,12 +10,14 @@
 //     no turn: see [Reader].
 //  3. The processor. Jobs pass the [Gate] in the order in which they came to the node: two for each core, and more while a core
 //     is idle. A new request is refused once the oldest that has not had a look at its cell has waited for maxGateWait.
+//     If that goes on, the node is in a flood, and keeps only the newest requests, until it has not had to refuse any for a moment.
 //
 // # Shares
 //
 // A job keeps its place while it waits, so no one cause of waiting may have all the places:
 //
 //	a cell's reads and App.Admit   have no more places than are free
+//	a cell's reads that compute    have half of the cores, until one of them has ended in time
 //	a range that waits for data    leaves the last eighth. Its further jobs wait aside, and hold up nobody.
 //	a slow cell's askers           are refused, the latest first, when the gate is full, other jobs want in, and the cell has stopped answering
 //

@@ -38,8 +38,11 @@ type Gate struct {
 	passed uint // without waiting
 	line   line
 	// lobby has the arrival of each request that waits to be called.
-	lobby        []time.Time
-	called       chan struct{}
+	lobby  []time.Time
+	called chan struct{}
+	flood  flood
+	// shedThrough is the arrival of the last request that was called only to be refused.
+	shedThrough  time.Time
 	watching     bool
 	lastAdmitted time.Time
 	runnable     [1]metrics.Sample
@@ -112,31 +115,59 @@ func (g *Gate) front() int { return 4 * g.few }
 func (g *Gate) arrive(now time.Time) error {
 	g.mu.Lock()
 	defer g.mu.Unlock()
+	if len(g.lobby) == 0 {
+		g.flood.noteCaughtUp()
+	}
+	g.shed(now)
 	switch {
 	case len(g.lobby) == 0 && len(g.line) < g.front():
 		return nil
 	case len(g.lobby) > 0 && now.Sub(g.lobby[0]) > g.patience():
+		g.flood.noteRefusal(now)
 		return ErrNoCapacity
 	}
 	g.lobby = append(g.lobby, now)
 	g.mu.Unlock()
 	<-g.called
 	g.mu.Lock()
-	g.call() // This one may only go on to wait for its cell.
 	waited := time.Since(now)
 	g.waited.Add(int64(waited))
+	if !now.After(g.shedThrough) {
+		return ErrNoCapacity
+	}
+	g.call() // This one may only go on to wait for its cell.
 	if waited > 2*g.patience() {
 		return ErrNoCapacity
 	}
 	return nil
 }
 
+// shed refuses the requests that have waited too long for a flood.
+func (g *Gate) shed(now time.Time) {
+	stale := g.flood.stale(g.lobby, g.few, now)
+	// Safeguard: the backlog of a failover is no flood.
+	if stale == 0 || g.catchingUp() {
+		return
+	}
+	g.flood.noteRefusal(now)
+	g.shedThrough, g.lobby = g.lobby[stale-1], g.lobby[stale:]
+	for range stale {
+		g.called <- struct{}{}
+	}
+}
+
 // call lets the next request leave the lobby, if it is near the front.
 func (g *Gate) call() {
-	if len(g.lobby) > 0 && g.line.place(g.lobby[0]) < g.front() {
+	if len(g.lobby) > 0 && g.line.place(g.lobby[0]) < g.front() && !g.lineIsStale() {
 		g.lobby = g.lobby[1:]
 		g.called <- struct{}{}
 	}
+}
+
+// lineIsStale reports whether, in a flood, enough jobs to fill the cores have waited long. With slow handlers, a full front would be most of a request's time.
+func (g *Gate) lineIsStale() bool {
+	now := time.Now()
+	return g.flood.isOn(now) && g.line.place(now.Add(-floodWait)) >= g.few
 }
 
 // Enter waits for room. A cell sends one job at a time, so if each went to the back of the

@@ -13,8 +13,9 @@ type doorway struct {
 	// door has an element while a read is on its way.
 	door chan struct{}
 	// running counts the reads that have passed the gate, and ended rings when one ends.
-	running atomic.Int64
-	ended   chan struct{}
+	running   atomic.Int64
+	ended     chan struct{}
+	probation probation
 }
 
 // Reader is the right of a job that only reads to run in a cell, beside the job that has the cell's turn.
@@ -25,6 +26,7 @@ type Reader struct {
 	since     time.Time
 	doorway   *doorway
 	passed    bool
+	outOfTime bool
 }
 
 // EnterReader is Enter for a job that runs on a snapshot. The caller takes the snapshot, calls PassGate, and at last Leave.
@@ -95,6 +97,7 @@ func (r *Reader) PassGate(ctx, tenure context.Context, arrived time.Time) error 
 		return err
 	}
 	r.passed = true
+	d.probation.begun++
 	d.running.Add(1)
 	<-d.door
 	return nil
@@ -105,19 +108,22 @@ func (r *Reader) PassGate(ctx, tenure context.Context, arrived time.Time) error 
 func (r *Reader) awaitCore(ctx context.Context) error {
 	gate := r.scheduler.GateOf(r.class)
 	return r.doorway.await(ctx, r.since, func(running int) bool {
+		if OwnsProcess.Load() && !r.doorway.probation.allows(gate.cores(), otherBusyGoroutines) {
+			return false
+		}
 		return (running < gate.cores() || gate.runnableGoroutines() < runtime.GOMAXPROCS(0)) && gate.allowsCell(running)
 	})
 }
 
 // await is for the job in the door, which has waited since the given time. It returns once the cell may run one more.
 func (d *doorway) await(ctx context.Context, since time.Time, allows func(running int) bool) error {
-	for !allows(int(d.running.Load())) {
+	for pause := gateTick; !allows(int(d.running.Load())); pause = min(pause+pause/8, gateStall) {
 		if ctx.Err() != nil || time.Since(since) > MaxCellWait {
 			return ErrExpired
 		}
 		select {
 		case <-d.ended:
-		case <-time.After(gateTick):
+		case <-time.After(pause):
 		}
 	}
 	return nil
@@ -144,9 +150,15 @@ func (d *doorway) end() {
 	}
 }
 
+// NoteOutOfTime says, before Leave, that the read's handler may still be running.
+func (r *Reader) NoteOutOfTime() { r.outOfTime = true }
+
 // Leave ends the read. The caller leaves the gate itself.
 func (r *Reader) Leave() {
 	if d := r.doorway; r.passed {
+		if !r.outOfTime {
+			d.probation.over.Store(true)
+		}
 		d.end()
 	} else {
 		<-d.door

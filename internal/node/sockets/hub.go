@@ -2,6 +2,7 @@ package sockets
 
 import (
 	"context"
+	"fmt"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -13,6 +14,8 @@ import (
 
 // idleOutboxBytes is the most that a cell which has stopped sending keeps of what it has delivered.
 const idleOutboxBytes = 256 << 10
+
+var errSocketMemory = fmt.Errorf("%w: it has as many sockets as its limits.memory holds", sched.ErrOverloaded)
 
 // Hubs has a hub for each cell that has sockets. Hubs hold nothing that matters
 // if it is lost: a cell's next owner rebuilds its hub from the gateways' polls, and writes nothing.
@@ -73,15 +76,17 @@ func (hs *Hubs) has(cell string) bool {
 	return hs.cells[cell] != nil
 }
 
-// admit reports whether a call may open a socket, and then holds its place. The last few of a node's are kept for cells that have few.
-func (hs *Hubs) admit(c *kernel.Call, id string) bool {
+// admit holds a place for a call's socket, or refuses it. The last few of a node's are kept for cells that have few.
+// Sockets that move in with their cells are never refused.
+func (hs *Hubs) admit(c *kernel.Call, id string) error {
 	hs.mu.Lock()
 	defer hs.mu.Unlock()
-	reserve, own := c.Limits.Sockets/128, 0
+	limit := min(c.Limits.Sockets, socketsThatFit(c.Limits.MemoryBytes, len(hs.cells)))
+	reserve, own := limit/128, 0
 	if h := hs.cells[c.Cell]; h != nil {
 		own = len(h.members)
 	}
-	free := c.Limits.Sockets - int(hs.sockets.Load())
+	free := limit - int(hs.sockets.Load())
 	for other, a := range hs.admitted {
 		if a.call.Err() != nil {
 			delete(hs.admitted, other)
@@ -91,11 +96,22 @@ func (hs *Hubs) admit(c *kernel.Call, id string) bool {
 			}
 		}
 	}
-	fits := free > min(own, reserve)
-	if fits && !c.Rehearsing() {
+	switch full := free <= min(own, reserve); {
+	case full && limit < c.Limits.Sockets:
+		return errSocketMemory
+	case full:
+		return fmt.Errorf("%w of %d sockets", kernel.ErrSocketLimit, limit)
+	case !c.Rehearsing():
 		hs.admitted[id] = admission{c.Cell, c.Context()}
 	}
-	return fits
+	return nil
+}
+
+// socketsThatFit is how many a node's memory holds, if so many cells have some. They and those cells get half of it.
+func socketsThatFit(memoryBytes int64, cells int) int {
+	// These were measured: journal/bug-sockets-outgrow-a-small-node.md.
+	const socketBytes, cellBytes = 10 << 10, 20 << 10
+	return int(max(memoryBytes/2-int64(cells)*cellBytes, 0) / socketBytes)
 }
 
 // enrol makes a member of a socket whose opening has been committed. A pass would do so only after the store has answered.

@@ -2,7 +2,6 @@ package sockets
 
 import (
 	"errors"
-	"fmt"
 	"net/http"
 
 	"sluice.dev/sluice/internal/node/app"
@@ -43,8 +42,7 @@ func (hs *Hubs) open(c *kernel.Call, id string) (string, error) {
 	if Opened(c) != "" {
 		return id, nil
 	}
-	if !hs.admit(c, id) {
-		err := fmt.Errorf("%w of %d sockets", kernel.ErrSocketLimit, c.Limits.Sockets)
+	if err := hs.admit(c, id); err != nil {
 		c.Refuse(err)
 		return "", err
 	}

@@ -13,7 +13,7 @@ Sixteen fleets of one node lost their nodes on two hosts of 0.15 cores. A start 
 | **The host was named slow for its own starts.** Its own load excuses a host, but a quota of 0.15 counted as two cores. All eleven starts there were then dropped, and made again on the other host. | Supervisors read their quota. A start stays on a short host unless that is to be emptied. |
 | A holder that had just come up was silent for a second, got a replacement, answered, and the replacement was ended. That repeated every 3 s. | A replacement stands by while its holder's host is short. |
 | A guest whose load held its thread counted as stalled, so its node started another beside it. | A guest that is loading is not stalled, and only the 20 s for a load end it. That also mends SERVE83. |
-| Eight starts of 10 s on half a core pass ten times `readyTimeout`, and were all given up. This one was found by reasoning, and shown in the simulation. | That bound is multiplied by the most starts that have shared the host. |
+| Eight starts of 10 s on half a core pass ten times `readyTimeout`, and were all given up. This one was found by reasoning, and shown in the simulation. | That bound is multiplied by the most starts that have lacked a core at once. At first every start counted, so a brief one doubled the time to a verdict. |
 
 | build, one run each on a busy machine | outcome | starts |
 | --- | --- | --- |
@@ -22,6 +22,7 @@ Sixteen fleets of one node lost their nodes on two hosts of 0.15 cores. A start 
 | all | all were back within 101 s | 23 |
 
 Seven starts were still wasted, six of them as not needed. The same was not run with TypeScript.
+The 45 fleets on three hosts of half a core were back within 71 s, after 46 starts, in one run.
 
 Patience with *holders* on a short host was written and taken out. Rollouts make hosts short, so it would have slowed the failover of a host that dies in one. For the same reason only repairs earn a silent host its 10 s.
 The cost that is left: if a host really dies under a crowd of repairs, those begin again elsewhere after 10 s, and not 1.25 or 5.
@@ -60,6 +61,11 @@ A second try of a comparison ran at a node's priority (STORM7). Every try now ru
 ## Quotas (SERVE84)
 
 The autoscaler and the judge of slow hosts now go by a host's control groups, and no longer by Go's count of cores, which is never under two. A supervisor of 0.5.0 tells no quota.
+
+## A recovery across a change of leader (SERVE1)
+
+A node that holds nothing and reports an abandoned order now excuses its host, as a recovery under way does. With the leader killed 8 s into the script's recovery, no host was emptied in three runs.
+But none was in the one run without the change either, so the issue stays open.
 
 ## Failovers
 

@@ -43,11 +43,13 @@ func (a *allowance) noteAnswer(watching context.Context, now time.Duration, stat
 	if a.starting == nil || a.starting.Err() != nil {
 		a.starting, a.stopStarting = context.WithCancel(watching)
 	}
+	lacking := 0
 	for name, s := range a.starts {
 		if s.describe(now, state.Starved[name]).LacksCore() {
-			a.shortUntil = now + timing.ShortFor
+			a.shortUntil, lacking = now+timing.ShortFor, lacking+1
 		}
 	}
+	a.crowd = max(a.crowd, lacking)
 }
 
 // noteListed begins a start's turn anew, since only now can its host measure its waits.
@@ -116,7 +118,6 @@ func (h *hostTable) reserve(a action.Action, f *observe.Fleet, node string) (sta
 		return nil, nil, false
 	}
 	m.allowance.starts[node] = &start{fleetID: f.Record.ID, rank: rank, at: now, confined: f.Confined}
-	m.allowance.crowd = max(m.allowance.crowd, len(m.allowance.starts))
 	return m.allowance.starting, func() {
 		h.mu.Lock()
 		defer h.mu.Unlock()

@@ -48,7 +48,7 @@ type Allowance struct {
 	Quota float64
 	// Short says that a start has lately lacked a core, and Queueing that requests do.
 	Short, Queueing bool
-	// Starts are those of every fleet. Crowd is the most that there have been at once, since there were none.
+	// Starts are those of every fleet. Crowd is the most that have lacked a core at once, since there were none.
 	Starts []Start
 	Crowd  int
 	// Trials has the IDs of the fleets that run sealed processes there.

@@ -23,11 +23,11 @@ a second host for a crash loop. A threshold only says how much bad luck it takes
 
 ## Options
 
-Only the chosen ones were built, but for the first way of setting a warm-up aside.
+Only the chosen ones were built, unless it says otherwise.
 
 | question | chosen | rejected, and why |
 | --- | --- | --- |
-| When a control starts | At the third failed start, or halfway through `readyTimeout`, so that the verdict is hardly later. | At the verdict: a node that never reports is given up by then, and the next takes another timeout. At each failed start: more work in trouble. |
+| When a control starts | When the verdict would have come, which is then one start later. | Halfway through `readyTimeout`, which was built first: a starved host gives two starts twice the time of one, so a program that spins got its verdict twice as late. At each failed start: more work in trouble. |
 | A crash loop on many hosts | Try them all. It costs one start and one crash a host. | A node of the new release as a witness: a fault that only nodes with these cells meet would clear the host. |
 | What is known of a warm-up | The node notes the failures that began before a route's first success. The upper quartile of the old nodes counts. | Excuse every node's first 30 s: each bad release would get its verdict that much later. Excuse it if the old release has ever hung: that is no comparison. |
 | HOLD5 | Real nodes decide, through the trial that rescues already had. | Go by the sealed processes alone: a program that merely cannot be sealed would let its successor out uncompared. |
@@ -37,6 +37,9 @@ Only the chosen ones were built, but for the first way of setting a warm-up asid
 
 **A wrong first version** dropped a young node's failures. A release that then failed for ever got no verdict: every cell had failed already, so none was left for the fair sample.
 They are now kept aside, and count if the route has not worked by the end of the node's youth.
+
+**The rehearsal had the same fault.** On real processes, an app that hangs for its first 5 s went live, but one that answers 500 for as long got `errors` after 1.3 s: its successor was cold, and its holder warm.
+Such requests are now rehearsed once more, after twice the old warm-up (`TestRequestsThatFailInAWarmUpAreRehearsedOnceMore`). A dry run knows of no warm-up, and still reports them.
 
 **Costs.** A release that never starts gets no verdict while the old one does not start either, and its rollout waits. A dry run, a preview and a rollback have no control.
 Nodes of 0.5.0 report no warm-up, so the first release after them is judged as before. If one route's refusals are accepted, those of requests that have no route of their own are not judged.

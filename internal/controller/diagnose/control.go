@@ -1,8 +1,10 @@
 package diagnose
 
 import (
+	"slices"
 	"time"
 
+	"sluice.dev/sluice/internal/controller/blame"
 	"sluice.dev/sluice/internal/controller/timing"
 )
 
@@ -12,14 +14,12 @@ import (
 // NeedsControl reports whether the newest release's failed starts are judged that way. A first release, a preview and a rollback have no standard.
 func (d *Fleet) NeedsControl() bool { return d.Compared() && !d.Reached() }
 
-// StartsFailingSince returns the hosts on which the newest release has failed to start, or looks about to, since it was last ready.
-// Each has the instant at which the first such start began. It is empty until a verdict may be near.
+// StartsFailingSince returns the hosts on which the newest release has failed to start since it was last ready.
+// Each has the instant at which the first such start began. It is empty until those failures are enough for a verdict.
 func (d *Fleet) StartsFailingSince() map[string]time.Duration {
-	release, timeout := d.Newest.Number, d.Record.Spec.Rollout.Thresholds.ReadyTimeout
-	late := d.Nodes.Filter(func(n *Node) bool {
-		return d.Ready[release] == 0 && d.IsNew(n) && n.Report == nil && n.Exited == 0 && d.StartTime(n.Node, n.On.Allowance) >= timeout/2
-	})
-	if len(late) == 0 && d.Charges.Releases[release].StartFailures.Count < timing.Misstarts {
+	release := d.Newest.Number
+	late := d.Unready(release)
+	if len(late) == 0 && !d.WasUnready() && d.Charges.Releases[release].StartFailures.Count < timing.Misstarts {
 		return nil
 	}
 	since := d.Losses.FailingSince(release, d.Ready[release])
@@ -29,6 +29,15 @@ func (d *Fleet) StartsFailingSince() map[string]time.Duration {
 		}
 	}
 	return since
+}
+
+// WasUnready reports whether a node of the newest release has lately been given up, since it never reported.
+func (d *Fleet) WasUnready() bool {
+	release := d.Newest.Number
+	failures := d.Charges.Releases[release].StartFailures
+	return failures.Count > 0 && slices.ContainsFunc(d.Losses, func(l blame.Loss) bool {
+		return l.Release == release && l.Cause == blame.Unready && l.At >= failures.First
+	})
 }
 
 // ControlHasStarted reports whether the old release has started on one of those hosts since.

@@ -37,6 +37,14 @@ func (w *warmUp) noteOld(node string, took time.Duration) {
 	}
 }
 
+// WarmUp returns how long a node of the new release may fail before that counts. A nil trial allows no time.
+func (t *Trial) WarmUp() time.Duration {
+	if t == nil {
+		return 0
+	}
+	return warmUpMargin * t.warmUp.usual
+}
+
 // youth is a node of the new release that may be warming up.
 type youth struct {
 	// since is when it first reported a call.
@@ -54,7 +62,7 @@ func (t *Trial) whileYoung(s *source, all []evidence.Series) (counted []evidence
 	if y.since == 0 && len(all) > 0 {
 		y.since, y.aside = t.now, map[evidence.Key]evidence.Series{}
 	}
-	young := t.now-y.since < warmUpMargin*w.usual
+	young := t.now-y.since < t.WarmUp()
 	for _, series := range all {
 		if t.line(series.Key) == nil {
 			continue

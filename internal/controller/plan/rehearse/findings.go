@@ -23,13 +23,13 @@ type Outcome struct {
 	Sampling wait.Reason
 	// Ask names the holders whose sampling should be ending about now.
 	Ask []string
-	// straggling and began are as in Memo.
-	straggling, began time.Duration
+	// straggling, began and cold are as in Memo.
+	straggling, began, cold time.Duration
 }
 
 // Memo returns what the next plan needs, given the orders that are to stand.
 func (o Outcome) Memo(orders Orders) Memo {
-	return Memo{Orders: orders, Straggling: o.straggling, Began: o.began}
+	return Memo{Orders: orders, Straggling: o.straggling, Began: o.began, Cold: o.cold}
 }
 
 // Judge returns a rollout's record with the end of sampling once every holder has finished. Rejected says that the release has a verdict already.
@@ -44,6 +44,13 @@ func (p *Planner) Judge(r fleet.Rollout, rejected bool) (_ fleet.Rollout, o Outc
 		reports = nil
 	}
 	reports, o.Refused = p.SetRefusalsAside(r.Release, reports)
+	if !rejected && p.mayBeCold(r, reports) {
+		since := wait.Since(p.last.Cold, f.Now, true)
+		if left := f.Trial.WarmUp() - f.Since(since); left > 0 {
+			return r, Outcome{Sampling: warmingUp{left}, cold: since}
+		}
+		r.Reruns, reports = r.Reruns+1, nil
+	}
 	finding, request := p.weigh(reports)
 	if r.Steps == 0 {
 		o.Verdict = p.blank(r.Release).Reason

@@ -30,6 +30,8 @@ type Memo struct {
 	Straggling time.Duration
 	// Began is since when some holder has had an order to sample its requests, or zero.
 	Began time.Duration
+	// Cold is since when requests have failed that a warm-up may explain, or zero.
+	Cold time.Duration
 }
 
 // Planner answers one plan's questions about rehearsals. It changes nothing.

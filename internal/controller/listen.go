@@ -100,7 +100,7 @@ func (r *runner) pose(n *observe.Node, l *link) {
 		order.Rehearsal, order.Relays = r.decision.Memo.Rehearsal.Orders[n.Name], r.relaysFor(n)
 		order.Comparison, order.Samples = r.decision.Memo.Comparison().Orders[n.Name], r.samples.orderFor(l)
 		order.Migrate, order.AtRest = r.migrating.orderFor(n), r.decision.AtRest
-		order.Atlas = r.atlasFor(n, l)
+		order.Atlas, order.RewriteLeases = r.atlasFor(n, l), r.wills == someOlder
 		order.Restores = r.restorer.Notice()
 		if !r.policy.Confined {
 			order.KnownStatements = new(l.statements)
@@ -242,8 +242,9 @@ func (r *runner) readLeases(ranges []keyspace.Range) {
 	t := r.term
 	reads, all := make(chan leaseRead, len(ranges)), clock.NewBell()
 	t.spawn(func() {
+		reader := lease.NewReader(r.data)
 		_ = each(ranges, parallelReads, func(span keyspace.Range) error { // Each failure is kept with its range.
-			found, err := r.leaves(span)
+			found, err := r.leaves(reader, span)
 			reads <- leaseRead{span, found, err}
 			return nil
 		})
@@ -264,9 +265,9 @@ func (r *runner) readLeases(ranges []keyspace.Range) {
 }
 
 // leaves reads a range's leases. Confined code can write its own, so no address in one is dialled.
-func (r *runner) leaves(span keyspace.Range) ([]lease.Record, error) {
+func (r *runner) leaves(reader *lease.Reader, span keyspace.Range) ([]lease.Record, error) {
 	if !r.policy.Confined {
-		return lease.Leaves(r.ctx, r.data, span)
+		return reader.Leaves(r.ctx, span)
 	}
 	found, err := lease.ReadPreview(r.ctx, r.data)
 	if found.Value.Holder.Addr = ""; err != nil {

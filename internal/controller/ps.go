@@ -20,6 +20,8 @@ type role struct {
 	turn   chan struct{}
 	roster cluster.Roster
 	last   atomic.Pointer[[]cluster.Member]
+	// listed says that last has come from the store.
+	listed atomic.Bool
 }
 
 func newRole(name string, store record.Store, prefix string) *role {
@@ -38,6 +40,7 @@ func (r *role) members(ctx context.Context, t *term) []cluster.Member {
 		t.spawn(func() {
 			if members, err := r.roster.Members(t.ctx); err == nil {
 				r.last.Store(&members)
+				r.listed.Store(true)
 			}
 			<-r.turn
 			cancel()

@@ -49,6 +49,7 @@ type runner struct {
 	known *observe.Fleet
 	// These are from the last pass.
 	diagnosis  *diagnose.Fleet
+	wills      readers
 	advisor    autoscale.Advisor
 	atlas      atlas
 	decision   plan.Decision
@@ -167,6 +168,7 @@ func (r *runner) pass() time.Duration {
 	o.HeardGateways(reach.Unreached, reach.Silent)
 	o.Gateways.By, o.Gateways.CutOff, o.Gateways.Failing = reach.By, reach.CutOff, reach.Failing
 	t.gateways.describe(&o.Gateways)
+	r.wills = r.readers()
 	next, later := o.Newcomers(r.decision.Later)
 	o.Introduced(t.routes.Introduce(r.id, next, later...))
 	if r.policy.Sleeps {

@@ -35,13 +35,13 @@ type timedGateway struct {
 	answers bool
 }
 
-// follow reads the gateways' addresses when others come to follow, and now and then while one does not answer or is missing.
+// follow reads the gateways' addresses when others come to follow, and now and then while one does not answer, is missing or is older.
 func (g *gatewayTable) follow() {
 	t := g.term
 	var last []string
 	for read := time.Duration(0); t.config.Pulse != nil && t.sleep(t.ctx, slowhost.Round, nil); {
 		following := slices.Sorted(maps.Keys(t.routes.Following()))
-		if !slices.Equal(following, last) || t.now()-read >= timing.Resync && !g.allAnswer(following) {
+		if !slices.Equal(following, last) || t.now()-read >= timing.Resync && (!g.allAnswer(following) || !g.role.listed.Load() || slices.ContainsFunc(*g.role.last.Load(), isOlder)) {
 			members := slices.Clone(g.role.members(t.ctx, t))
 			g.noteMissing(members, following, t.now())
 			g.timeOnly(slices.DeleteFunc(members, func(m cluster.Member) bool { return !slices.Contains(following, m.Name) }))

@@ -40,17 +40,16 @@ func (b *auditedBucket) Put(ctx context.Context, key string, data []byte, when b
 }
 
 func (b *auditedBucket) putLease(ctx context.Context, key string, data []byte, when bucket.Condition) (string, error) {
-	old, absent := b.Get(ctx, key)
+	is, isErr := record.Decode[lease.Lease](key, bucket.Object{Data: data})
+	was, wasErr := lease.Read(context.Background(), b.sim.truth(), is.Value.Range)
 	etag, err := b.Bucket.Put(ctx, key, data, when)
 	if b.sim.lookups.Clear(); err != nil {
 		return etag, err
 	}
-	is, isErr := record.Decode[lease.Lease](key, bucket.Object{Data: data})
-	if absent != nil {
+	if errors.Is(wasErr, bucket.ErrNotFound) {
 		b.sim.auditExposure(is.Value)
 		return etag, nil
 	}
-	was, wasErr := record.Decode[lease.Lease](key, old)
 	if err := errors.Join(wasErr, isErr); err != nil {
 		b.sim.oracle.violate("%v", err)
 	}
@@ -112,7 +111,7 @@ func (s *simulation) savedIDs(cell string) ([]uint64, error) {
 			file = change.Apply(file)
 		}
 	}
-	// A lease lags one mark at most.
+	// Once its wills are applied, a lease lags one mark at most.
 	for l := found.Value; l.Holder.Name != "" && l.Epoch <= found.Value.Epoch+1; {
 		remains, err := nodelog.Inspect(ctx, truth, l.Holder.Name)
 		if err != nil {
@@ -128,7 +127,7 @@ func (s *simulation) savedIDs(cell string) ([]uint64, error) {
 			}
 		}
 		heir, _ := remains.Heir(l)
-		l = lease.Lease{Range: l.Range, Epoch: l.Epoch + 1, Holder: heir}
+		l = lease.Lease{Range: l.Range, Epoch: l.Epoch + 1, Holder: heir, LogFrom: lease.CarriedSlot + 1}
 	}
 	return idsOf(file)
 }

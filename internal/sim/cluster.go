@@ -10,6 +10,7 @@ import (
 	"sluice.dev/sluice/internal/base/bucket"
 	"sluice.dev/sluice/internal/base/clock"
 	"sluice.dev/sluice/internal/base/record"
+	"sluice.dev/sluice/internal/base/rpc"
 	"sluice.dev/sluice/internal/controller"
 	"sluice.dev/sluice/internal/protocol/cluster"
 	"sluice.dev/sluice/internal/protocol/control"
@@ -87,7 +88,7 @@ func (c *controlled) addHost() *supervisor {
 	h.calendar = c.calendarOf(h.Process, 0)
 	h.keepCopies()
 	c.set(func() { c.hosts = append(c.hosts, h) })
-	if err := cluster.Announce(context.Background(), c.root(), cluster.HostsPrefix, cluster.Member{Name: name, Addr: name, Host: name}); err != nil {
+	if err := cluster.Announce(context.Background(), c.root(), cluster.HostsPrefix, cluster.Member{Name: name, Addr: name, Host: name, Protocol: rpc.Protocol}); err != nil {
 		c.oracle.violate("%s cannot announce itself: %v", name, err)
 	}
 	return h

@@ -15,8 +15,8 @@ type lookup struct {
 	hash keyspace.Hash
 }
 
-// findLease is lease.Find in the store as it is now. The answer is kept until a lease is written
-// or deleted: parsing leases again would be a sixth of a seed's work.
+// findLease is lease.Find in the store as it is now. The answer is kept until a lease or a will is written,
+// or a lease deleted: parsing leases again would be a sixth of a seed's work.
 func (s *simulation) findLease(from keyspace.Range, hash keyspace.Hash) (lease.Record, error) {
 	find, _ := s.lookups.LoadOrStore(lookup{from, hash}, sync.OnceValues(func() (lease.Record, error) {
 		return lease.Find(context.Background(), s.truth(), from, hash)

@@ -14,7 +14,8 @@ import (
 
 // marks is the audit's account of the marks that givers have told their heirs of. The simulation's mu guards it.
 type marks struct {
-	granted map[keyspace.Range]lease.Lease
+	// ended has each range's lease as it was at its last mark, and granted what that has made of it.
+	ended, granted map[keyspace.Range]lease.Lease
 	// struck, if set, is called as an heir is about to be told. It runs as an event of the world.
 	struck func(giver, heir *node)
 }
@@ -57,7 +58,7 @@ func (s *simulation) auditMark(giver *node, tail owner.Tail) {
 		return
 	}
 	s.auditLease(stored.Value, granted)
-	s.set(func() { s.marks.granted[tail.Range] = granted })
+	s.set(func() { s.marks.ended[tail.Range], s.marks.granted[tail.Range] = stored.Value, granted })
 }
 
 // effective returns a lease as it will be, if it lags a mark.

@@ -18,7 +18,7 @@ type removal struct{ safeguard, with, without string }
 
 var mutants = []removal{
 	{"the trim mark", "{ s.Trim, s.Tails = mark, next.Tails }", "{ s.Tails = next.Tails }"},
-	{"trimming only what no lease needs", "tails[h] = h.tail", "_ = h.tail"},
+	{"trimming only what no lease needs", "tails[h] = h.unpacked()", "_ = h.tail"},
 	{"naming tail objects in the record", "{ s.Trim, s.Tails = mark, next.Tails }", "{ s.Trim = mark }"},
 	{"saving a tail object before the record names it", "err = saveTail(ctx, w.store, w.node, old.To, added)", "go saveTail(ctx, w.store, w.node, old.To, added)"},
 	{"deleting tail objects after the record drops them", "err := w.saveAges(ctx)", "_ = w.store.Delete(ctx, tailKeys(w.node, Tails{old.From, next.From}))\n\terr := w.saveAges(ctx)"},
@@ -64,7 +64,7 @@ var mutants = []removal{
 	{"the closed range", "h.become(handingOver)", "_ = h.state"},
 	{"an heir that waits for the mark", "g.journal.Saved(g.ctx, slot+1)", "g.journal.Saved(g.ctx, 0*slot)"},
 	{"a mark that outlasts a trim", "mark = min(mark, h.markFrom)", "_ = h.markFrom"},
-	{"a bequeathed tail that outlasts a trim", "tails[h] = h.tail; h.closed", "tails[h] = map[bool][]logged{false: h.tail}[t.leaving[h]]; h.closed"},
+	{"a bequeathed tail that outlasts a trim", "tails[h] = h.unpacked(); h.closed", "tails[h] = map[bool][]logged{false: h.unpacked()}[t.leaving[h]]; h.closed"},
 	{"a mark that outlasts a retirement", " && len(t.leaving) == 0", ""},
 	{"granting a marked range to nobody else", "; marked {", "; marked && false {"},
 	{"a fencer that completes a mark", "return t.settler.asFencer(o.Lost, log.Remains, o.Dir)", "return nil"},

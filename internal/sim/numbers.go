@@ -64,6 +64,9 @@ func (b *auditedBucket) putNode(ctx context.Context, key string, data []byte, wh
 	}
 	was, wasErr := record.Decode[nodelog.State](key, old)
 	is, isErr := record.Decode[nodelog.State](key, bucket.Object{Data: data})
+	if wasErr == nil && isErr == nil {
+		b.sim.auditWill(path.Base(key), was.Value, is.Value)
+	}
 	switch before, after := was.Value, is.Value; {
 	case wasErr != nil, isErr != nil, after.Release == before.Release: // Some scenarios damage records.
 	case after.Release < before.Release, before.Phase != nodelog.Open, after.Phase != nodelog.Open:

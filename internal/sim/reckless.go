@@ -23,10 +23,10 @@ import (
 // good planning, and this reaches races that a good planner seldom would.
 type reckless struct {
 	*simulation
-	random, numbering *rand.Rand
-	process           *world.Process
-	started           int
-	release           int
+	random, numbering, wills *rand.Rand
+	process                  *world.Process
+	started                  int
+	release                  int
 }
 
 const recklessDepth = 1
@@ -41,7 +41,7 @@ func cellNames(n int) []string {
 
 // runReckless is one seeded run of the engine under random orders and faults.
 func runReckless(s *simulation) error {
-	r := &reckless{simulation: s, random: s.Rand("reckless"), numbering: s.Rand("numbering"), process: s.Spawn("reckless", "control"), release: 1}
+	r := &reckless{simulation: s, random: s.Rand("reckless"), numbering: s.Rand("numbering"), wills: s.Rand("wills"), process: s.Spawn("reckless", "control"), release: 1}
 	s.tuning.CheckpointSlots = pick(r.random, []uint64{2, 6, 30})
 	s.keepTails()
 	s.tuning.DiskBytes = pick(r.random, []int64{600, 1 << 20, 1 << 20})
@@ -209,11 +209,12 @@ func (r *reckless) order(live []*node, holder *node) {
 		if r.random.IntN(8) == 0 {
 			moves[0].To = lease.Node{}
 		}
+		mayWill := r.wills.IntN(4) > 0
 		send(holder, func(ctx context.Context, n remote.Node, o control.Order) error {
 			if choice <= 4 {
 				_ = r.dial(r.process, to.Addr).Prepare(ctx, control.PrepareOrder{Order: control.Order{Target: to.name()}, From: holder.Node, Ranges: ranges, Dir: holder.name()})
 			}
-			return n.Handoff(ctx, control.HandoffOrder{Order: o, Moves: moves})
+			return n.Handoff(ctx, control.HandoffOrder{Order: o, Moves: moves, MayWill: mayWill})
 		})
 	case choice <= 9 && l.Range.Depth() < 4:
 		send(holder, func(ctx context.Context, n remote.Node, o control.Order) error {

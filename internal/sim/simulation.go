@@ -75,12 +75,12 @@ func newSimulation(seed uint64) *simulation {
 		// Small limits make checkpoints, trims, compactions, sweeps and evictions happen all the time.
 		tuning: owner.Tuning{
 			CacheBytes: 2000, DiskBytes: 1 << 20, CheckpointSlots: 6, CheckpointBytes: 1 << 20, TailBytes: 4 << 20,
-			ExpiryLag: 12 * time.Hour, PartBytes: 200, SweepGrace: 100 * time.Millisecond, SwapGap: time.Millisecond, ShortTail: 256 << 10, CopiesAhead: 2, SendRate: 5000,
+			ExpiryLag: 12 * time.Hour, PartBytes: 200, SweepGrace: 100 * time.Millisecond, SwapGap: time.Millisecond, RewriteGap: 10 * time.Second, ShortTail: 256 << 10, CopiesAhead: 2, SendRate: 5000,
 		},
 	}
 	s.stamps = map[uint64]cellops.Stamp{}
 	s.numbers = numbers{map[string]int{}, map[int]fleet.Release{}}
-	s.marks.granted = map[keyspace.Range]lease.Lease{}
+	s.marks.ended, s.marks.granted = map[keyspace.Range]lease.Lease{}, map[keyspace.Range]lease.Lease{}
 	s.objects = &auditedBucket{bucket.NewMemory(), s}
 	s.queue = &world.Queue{Bucket: s.objects, Clock: s.store}
 	return s

@@ -207,13 +207,17 @@ func checksum(revision uint64, value []byte) uint32 {
 	return crc32.Update(crc32.ChecksumIEEE(strconv.AppendUint(nil, revision, 10)), crc32.IEEETable, value)
 }
 
-// Encode returns what is stored for a revision.
+// Encode returns what is stored for a revision. It has SharedFormat, unless the value has a method StoredFormat.
 func Encode[T any](revision uint64, value T) ([]byte, error) {
 	raw, err := json.Marshal(value)
 	if err != nil {
 		return nil, err
 	}
-	return json.Marshal(envelope{SharedFormat, revision, checksum(revision, raw), raw})
+	format := SharedFormat
+	if stated, ok := any(value).(interface{ StoredFormat() int }); ok {
+		format = stated.StoredFormat()
+	}
+	return json.Marshal(envelope{format, revision, checksum(revision, raw), raw})
 }
 
 // Decode verifies and parses the object stored at key.

@@ -92,7 +92,7 @@ func run(ctx context.Context, c Common, start func(*process) error) error {
 		c.Advertise = cmp.Or(c.Advertise, ip.String())
 	}
 	p.advertise = cmp.Or(c.Advertise, hostname)
-	p.self = cluster.Member{Name: c.Name, Addr: p.addr(p.listener), Host: hostname, PID: os.Getpid(), Build: build.Version, Listens: p.self.Listens, Machine: proc.Machine()}
+	p.self = cluster.Member{Name: c.Name, Addr: p.addr(p.listener), Host: hostname, PID: os.Getpid(), Build: build.Version, Protocol: rpc.Protocol, Listens: p.self.Listens, Machine: proc.Machine()}
 	p.ready.stopping = cmp.Or(c.stopping, c.leaving)
 	p.metrics.MustRegister(objects.Gauge().Collectors()...)
 	telemetry.Mount(p.mux, p.metrics)

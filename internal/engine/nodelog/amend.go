@@ -14,6 +14,7 @@ import (
 func (w *Writer) Close(ctx context.Context, moved Revisions) error {
 	w.quit(engine.ErrRetired)
 	next, _ := w.Progress()
+	// Safeguard: a will that outlasts its log.
 	empty := func(s *State) { s.Phase, s.Trim, s.Tails, s.End, s.Addr = Sealed, next, Tails{}, next, "" }
 	if err := w.advance(ctx, withLeases(moved, empty)); err != nil {
 		return err

@@ -34,7 +34,7 @@ func newBatch(slot uint64) []byte {
 
 // forCommits raises a batch's format to the one in which entries are appended.
 func forCommits(batch []byte) []byte {
-	batch[0] = record.CommitFormat
+	batch[0] = max(batch[0], record.CommitFormat)
 	return batch
 }
 

@@ -41,12 +41,12 @@ func CheckDeleted(ctx context.Context, s record.Store, node string, ranges []key
 
 // leasesNaming leaves out those that are damaged, which a fencer reports.
 func leasesNaming(ctx context.Context, s record.Store, node string, ranges []keyspace.Range) ([]lease.Record, error) {
-	leases := make([]lease.Record, len(ranges))
+	leases, reader := make([]lease.Record, len(ranges)), lease.NewReader(s)
 	var reads errgroup.Group
 	reads.SetLimit(parallelReads)
 	for i, span := range ranges {
 		reads.Go(func() error {
-			stored, err := lease.Read(ctx, s, span)
+			stored, err := reader.Read(ctx, span)
 			if leases[i] = stored; errors.Is(err, record.ErrDamaged) {
 				return nil
 			}

@@ -7,24 +7,31 @@ import (
 
 	"sluice.dev/sluice/internal/base/bucket"
 	"sluice.dev/sluice/internal/base/codec"
+	"sluice.dev/sluice/internal/base/record"
 	"sluice.dev/sluice/internal/protocol/keyspace"
 	"sluice.dev/sluice/internal/protocol/lane"
 	"sluice.dev/sluice/internal/protocol/lease"
 )
 
 // Mark gives ranges to an heir. It follows their last commits, and takes effect when it is saved,
-// whatever their leases say. It must stay in the log until they name the heir.
+// whatever their leases say. It must stay in the log until they name the heir, or a will does.
 type Mark struct {
 	// Heir has the release that is the ranges' floor from now on.
 	Heir lease.Node
 	// Ranges has the epoch that ends for each, and the age that it had reached.
 	Ranges []Age
+	// ForWill says that the heir may carry the tails. A fencer of protocol 6 would then have them applied twice, so
+	// the mark's batch gets a format that such a fencer refuses. It is not read back.
+	ForWill bool
 }
 
 // markTag stands where an entry has its range, and is no range.
 const markTag keyspace.Range = 1 << 63
 
 func (m Mark) append(b []byte) []byte {
+	if m.ForWill {
+		b[0] = record.Format
+	}
 	b = codec.AppendBytes(codec.AppendBytes(codec.AppendInt(b, uint64(markTag)), m.Heir.Name), m.Heir.Addr)
 	// Safeguard: the floor in a mark.
 	b = codec.AppendInt(codec.AppendInt(b, m.Heir.Release), len(m.Ranges))

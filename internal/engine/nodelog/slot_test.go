@@ -16,7 +16,7 @@ var sample = Entry{Range: 5, Epoch: 3, Delta: patch.Delta{
 
 func TestBatchReadsBackOnlyWholeAndInItsOwnSlot(t *testing.T) {
 	ages := []Age{{Range: 5, Epoch: 3, Age: time.Hour}}
-	mark := Mark{lease.Node{Name: "b", Addr: "b:1", Release: 2}, []Age{{Range: 6, Epoch: 1, Age: time.Minute}}}
+	mark := Mark{Heir: lease.Node{Name: "b", Addr: "b:1", Release: 2}, Ranges: []Age{{Range: 6, Epoch: 1, Age: time.Minute}}}
 	data := finishBatch(appendAges(mark.append(sample.append(forCommits(newBatch(7)))), ages))
 	if got, err := decodeBatch(7, data); err != nil || !reflect.DeepEqual(got, contents{[]Entry{sample}, append(mark.Ranges, ages...), []Mark{mark}}) {
 		t.Fatalf("got %+v, %v", got, err)

@@ -6,6 +6,7 @@ import (
 
 	"sluice.dev/sluice/internal/base/record"
 	"sluice.dev/sluice/internal/protocol/lane"
+	"sluice.dev/sluice/internal/protocol/lease"
 )
 
 // Phase is how far a log is from being closed.
@@ -45,6 +46,16 @@ type State struct {
 	GivenUp bool `json:"givenUp,omitempty"`
 	// LetsGo says that the node may have left ranges unheld, of which its log has no mark. It is never unset.
 	LetsGo bool `json:"letsGo,omitempty"`
+	// Will is final once the log is not Open. lease.ReadWill reads it too.
+	Will *lease.Will `json:"will,omitempty"`
+}
+
+// StoredFormat keeps a build of protocol 6 from a record that has a will, which it would drop.
+func (s State) StoredFormat() int {
+	if s.Will != nil {
+		return record.Format
+	}
+	return record.SharedFormat
 }
 
 // inOrder reports whether no batch can land before those below it. A gap is then always damage.
@@ -83,4 +94,4 @@ func (s State) leastEnd() uint64 {
 }
 
 // StateKey is where a node's State is stored.
-func StateKey(node string) string { return "nodes/" + node }
+func StateKey(node string) string { return lease.NodeKey(node) }

@@ -48,12 +48,12 @@ func (c *courier) sendAhead(built pack.Built) {
 	}
 }
 
-// deliver returns once the node serves the range. If it fails, the controller finds the lease and repeats it.
-func (c *courier) deliver(granted lease.Record) error {
+// deliver returns once the node serves the ranges. If it fails, the controller finds the leases and repeats it.
+func (c *courier) deliver(granted ...lease.Record) error {
 	if c.to.Name == "" {
 		return nil
 	}
-	return c.add(func(p *Parcel) { p.Leases = append(p.Leases, granted) }).wait(c.ctx)
+	return c.add(func(p *Parcel) { p.Leases = append(p.Leases, granted...) }).wait(c.ctx)
 }
 
 func (c *courier) add(fill func(*Parcel)) *task {

@@ -72,6 +72,7 @@ type Engine struct {
 	eraser       *eraser
 	repairer     *repairer
 	reporter     *reporter
+	rewriter     *rewriter
 }
 
 var _ engine.Engine = (*Engine)(nil)
@@ -115,7 +116,8 @@ func Start(ctx context.Context, c Config) (*Engine, error) {
 	granter := &granter{life: l, library: library, receiver: receiver}
 	feeder := &feeder{life: l, table: table}
 	settler := &settler{life: l, library: library, copier: copier, books: books, granter: granter}
-	heir := &heir{life: l, table: table, books: books, receiver: receiver, settler: settler, expected: map[keyspace.Range]*expectation{}}
+	heir := &heir{life: l, table: table, books: books, receiver: receiver, settler: settler, checkpointer: checkpointer, expected: map[keyspace.Range]*expectation{}}
+	rewriter := &rewriter{life: l, table: table}
 	janitor := &janitor{life: l, table: table}
 	inspector := &inspector{life: l, table: table, library: library}
 	inUse := &workingSets{life: l, table: table, cache: books.cache, shelf: local}
@@ -132,15 +134,16 @@ func Start(ctx context.Context, c Config) (*Engine, error) {
 	// Safeguard: the janitor.
 	go janitor.run()
 	go janitor.sweepSpools()
-	go l.everyTick(inBackground(tidyShelf), inBackground(inUse.saveDue), copier.warm, books.weighStuck, books.reloadDue, inBackground(l.damage.tend), inBackground(inspector.inspectDue), volumes.tidy, heir.tidy, inBackground(feeder.feedDue), inBackground(sweeper.sweepDue), inBackground(compactor.compactDue))
+	go l.everyTick(inBackground(tidyShelf), inBackground(inUse.saveDue), copier.warm, books.weighStuck, books.reloadDue, inBackground(l.damage.tend), inBackground(inspector.inspectDue), volumes.tidy, heir.tidy, inBackground(feeder.feedDue), inBackground(sweeper.sweepDue), inBackground(compactor.compactDue), inBackground(rewriter.rewriteDue))
 	c.Calendar.AskStoreBy(l.storeClock)
 	return &Engine{
 		life: l, table: table, copier: copier, books: books, checkpointer: checkpointer, receiver: receiver, heir: heir, sender: &sender{local, l.governor},
-		giver:     &giver{life: l, table: table, journal: journal, books: books, checkpointer: checkpointer, granter: granter, feeder: feeder, settler: settler},
+		giver:     &giver{life: l, table: table, journal: journal, books: books, checkpointer: checkpointer, granter: granter, feeder: feeder, settler: settler, sweeper: sweeper},
 		taker:     &taker{life: l, granter: granter, settler: settler, recovering: map[string]*task{}},
 		splitter:  &splitter{life: l, table: table, books: books},
 		historian: &historian{life: l, table: table, books: books, archivist: archivist},
 		eraser:    eraser,
+		rewriter:  rewriter,
 		repairer:  &repairer{life: l, books: books, inspector: inspector, compactor: compactor},
 		reporter:  &reporter{life: l, started: started, table: table, journal: journal, shelf: local, copier: copier, heir: heir, cache: books.cache, archivist: archivist},
 	}, nil

@@ -168,13 +168,7 @@ func (e *eraser) passAbandoned(h *holding) error {
 	if current.Revision >= abandoned {
 		return nil
 	}
-	current, err := h.amend(e.life, current, current.Value)
-	if err == nil {
-		h.mu.Lock()
-		defer h.mu.Unlock()
-		h.record = current
-	}
-	return err
+	return h.swapUnchanged(e.life)
 }
 
 // tidy reports whether a cell's pieces have only its present bytes, and no other lease names them.

@@ -41,6 +41,11 @@ type feed struct {
 
 // unsent returns the commits that an heir lacks, and how many come before them. The caller has mu.
 func (h *holding) unsent(heir lease.Node, now time.Duration) (skip int, commits []logged) {
+	// A will puts the inherited commits before these, under the same name.
+	// Safeguard: streaming no tail that a will may lengthen at its start.
+	if h.state == inheriting {
+		return 0, nil
+	}
 	if f := h.feed; f.heir.Is(heir) && f.tail == tailOf(h.record.Value) && now < f.until {
 		skip = min(f.sent, len(h.tail)) // A range that has gone has no tail left.
 	}

@@ -34,6 +34,11 @@ func (g *granter) grant(ctx context.Context, current lease.Record, next lease.Le
 func (g *granter) prepare(ctx context.Context, current lease.Record, next lease.Lease, tail []patch.Delta, taker *courier) (lease.Lease, error) {
 	next.Clocked = g.clocked(next)
 	next, err := next.BeginHistory(g.Calendar.Now()).Grant(taker.to)
+	// The taker may have carried the same commits in its own log.
+	// Safeguard: a grant that skips the carried slot.
+	if taker.to.Name != "" {
+		next.LogFrom = lease.CarriedSlot + 1
+	}
 	if err != nil || len(tail) == 0 {
 		return next, err
 	}
@@ -43,7 +48,7 @@ func (g *granter) prepare(ctx context.Context, current lease.Record, next lease.
 	}
 	// A copy of a pack means nothing until a lease names it, so it can travel while the store works.
 	taker.sendAhead(built)
-	return next.Checkpoint(built.Pack, 0), g.library.upload(ctx, built.Pack, bytes.NewReader(built.Data))
+	return next.Checkpoint(built.Pack, next.LogFrom), g.library.upload(ctx, built.Pack, bytes.NewReader(built.Data))
 }
 
 // notify tells a taker of packs that it will need, and fails if it will take no range.

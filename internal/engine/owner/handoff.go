@@ -30,6 +30,7 @@ type giver struct {
 	granter      *granter
 	feeder       *feeder
 	settler      *settler
+	sweeper      *sweeper
 	readiness    readiness
 	// times is that of the last handoff to an heir.
 	times atomic.Pointer[control.HandoffTimes]
@@ -74,8 +75,14 @@ func (g *giver) tooLong(holdings []*holding, heir lease.Node) []*holding {
 	return nil
 }
 
+// handover is a move, and whether the leader lets it end with a will.
+type handover struct {
+	control.Move
+	willAllowed bool
+}
+
 // handOff makes one move, unless stillWanted fails just before the ranges would close.
-func (g *giver) handOff(ctx context.Context, move control.Move, stillWanted func() error) error {
+func (g *giver) handOff(ctx context.Context, move handover, stillWanted func() error) error {
 	holdings := g.table.of(move.Ranges)
 	if len(holdings) == 0 || move.To.Name == g.Node.Name {
 		return nil
@@ -93,7 +100,7 @@ func (g *giver) handOff(ctx context.Context, move control.Move, stillWanted func
 }
 
 // tryHandOff has no effect if ctx ends before the ranges close. From then on it does not heed ctx.
-func (g *giver) tryHandOff(ctx context.Context, move control.Move, holdings []*holding, stillWanted func() error) error {
+func (g *giver) tryHandOff(ctx context.Context, move handover, holdings []*holding, stillWanted func() error) error {
 	began := g.clock.Now()
 	changeRest(holdings, func(r *rest) { r.handoffs++; r.interrupt() })
 	defer changeRest(holdings, (*rest).endHandoff)
@@ -120,7 +127,7 @@ func (g *giver) tryHandOff(ctx context.Context, move control.Move, holdings []*h
 	if move.To.Name != "" && (behind || g.flooded()) { // The heir can be reached sooner than the store.
 		toPack = nil
 	}
-	if err := g.catchUp(ctx, move, taken, toPack, offered); err != nil {
+	if err := g.catchUp(ctx, move.Move, taken, toPack, offered); err != nil {
 		return err
 	}
 	done, err := g.number.keep(ctx)
@@ -137,7 +144,7 @@ func (g *giver) tryHandOff(ctx context.Context, move control.Move, holdings []*h
 	case move.To.Name == "":
 		return g.apart(holdings, g.SwapGap, g.abandon)
 	}
-	return g.bequeath(move.To, holdings, began)
+	return g.bequeath(nodelog.Mark{Heir: move.To, ForWill: move.willAllowed && g.mayWill(holdings)}, holdings, began)
 }
 
 // checkGrants fails if a node may not have one of the ranges.
@@ -192,11 +199,11 @@ func (g *giver) close(h *holding) lease.Record {
 	return last
 }
 
-// bequeath gives ranges away with one mark, and returns once the heir serves them. The caller has the turns,
+// bequeath fills in a mark, gives ranges away with it, and returns once the heir serves them. The caller has the turns,
 // and began the handoff at began.
-func (g *giver) bequeath(heir lease.Node, holdings []*holding, began time.Duration) error {
+func (g *giver) bequeath(mark nodelog.Mark, holdings []*holding, began time.Duration) error {
 	closing := g.clock.Now()
-	mark, closed := nodelog.Mark{Heir: heir}, map[*holding]*lease.Record{}
+	heir, closed := mark.Heir, map[*holding]*lease.Record{}
 	var tails []Tail
 	for _, h := range holdings {
 		last := g.close(h)
@@ -222,7 +229,14 @@ func (g *giver) bequeath(heir lease.Node, holdings []*holding, began time.Durati
 	}
 	g.times.Store(&control.HandoffTimes{CatchUp: closing - began, Append: saved - closing, Inherit: g.clock.Now() - saved})
 	g.table.bequeath(holdings, heir)
-	settled := startTask(func() error { return g.settler.asGiver(heir, holdings, closed, err == nil, g.forget) })
+	settled := startTask(func() error {
+		// Safeguard: a will that follows the heir's carrying.
+		if err == nil && mark.ForWill && g.carriedBy(heir, holdings) {
+			// Safeguard: a will or packs, never both.
+			return g.makeWill(heir, holdings, closed)
+		}
+		return g.settler.asGiver(heir, holdings, closed, err == nil, g.forget)
+	})
 	if err != nil {
 		return settled.wait(g.ctx) // An heir that has missed its tails starts from the leases.
 	}

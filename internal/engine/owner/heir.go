@@ -22,6 +22,8 @@ type heir struct {
 	books    *books
 	receiver *receiver
 	settler  *settler
+	// checkpointer saves the tails that the node carries.
+	checkpointer *checkpointer
 
 	mu       sync.Mutex
 	expected map[keyspace.Range]*expectation
@@ -161,7 +163,7 @@ func (r *heir) tidy() {
 	}
 }
 
-// legacy is what a holding has inherited, for as long as its lease names the giver. All but moved is constant.
+// legacy is what a holding has inherited, until its lease or a will names this node.
 type legacy struct {
 	// stored is the lease as the store had it at the mark, and commits follow its packs.
 	stored  lease.Record
@@ -170,6 +172,30 @@ type legacy struct {
 	since   time.Duration
 	// moved brings the lease that names this node.
 	moved chan lease.Record
+
+	// The holding's mu guards these. carried says that this node's log keeps the commits, and heard that moved has been
+	// given a lease. granting says that this node has begun to swap the lease in the giver's place.
+	carried, heard, granting bool
+	// sweepIn is that of the Burden.
+	sweepIn time.Duration
+}
+
+// hear passes on the first lease that ends the wait. The caller has the holding's mu.
+func (l *legacy) hear(granted lease.Record) {
+	// A will leaves the ETag as it was, so this node's own swap may still land.
+	// Safeguard: an heir whose own swap ends before its wait.
+	if byWill := granted.Revision <= l.stored.Revision; !l.heard && (!byWill || !l.granting) {
+		l.heard = true
+		l.moved <- granted
+	}
+}
+
+// beginGranting reports false if the lease has moved already.
+func (h *holding) beginGranting(l *legacy) bool {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	l.granting = !l.heard
+	return l.granting
 }
 
 // await makes a new holding one whose lease is yet to name this node. Until it does, nobody else has the

@@ -131,7 +131,7 @@ func (l *life) unlessReplaced(ctx context.Context, read lease.Record, err error)
 	if !errors.Is(err, record.ErrDamaged) {
 		return err
 	}
-	now, failure := lease.Read(ctx, l.Store, read.Value.Range)
+	now, failure := lease.ReadStored(ctx, l.Store, read.Value.Range)
 	if failure == nil && now.Revision != read.Revision {
 		return fmt.Errorf("%w: the range has changed meanwhile", engine.ErrAgain)
 	}

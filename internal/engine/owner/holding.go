@@ -65,6 +65,8 @@ type holding struct {
 	feed      feed
 	uploads   uploads
 	stock     stock
+	// sweepAt, unless zero, is when the range's packs are next to be listed.
+	sweepAt time.Duration
 	// compaction is the one that runs beside the turn, or nil.
 	compaction *compaction
 	// legacy is set while the range is inheriting. Then record has the lease as it will be, but for its last pack.

@@ -24,6 +24,7 @@ type leaseChange struct {
 // Every change that a holder makes to its lease is one of these.
 var (
 	forCheckpoint      = leaseChange{optional: true}
+	forRewrite         = leaseChange{optional: true}
 	forCompactionStart = leaseChange{optional: true}
 	forCompactionSwap  = leaseChange{}
 	forLargeCommit     = leaseChange{slow: true}

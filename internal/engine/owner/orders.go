@@ -51,6 +51,7 @@ func (e *Engine) Report(ctx context.Context, o control.ReportOrder) (control.Rep
 		return control.Report{}, err
 	}
 	e.copier.noteRest(o.AtRest)
+	e.rewriter.all.Store(o.RewriteLeases)
 	if o.Relays != nil {
 		e.relays.Choose(o.Relays)
 	}
@@ -92,7 +93,7 @@ func (e *Engine) Handoff(ctx context.Context, o control.HandoffOrder) error {
 	stillWanted := func() error { return errors.Join(e.CheckOrder(o.Order), context.Cause(e.ctx)) }
 	var moves errgroup.Group
 	for _, move := range o.Moves {
-		moves.Go(func() error { return e.giver.handOff(ctx, move, stillWanted) })
+		moves.Go(func() error { return e.giver.handOff(ctx, handover{move, o.MayWill}, stillWanted) })
 	}
 	return moves.Wait()
 }

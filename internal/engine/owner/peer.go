@@ -19,9 +19,11 @@ type Peer interface {
 	Bequeath(context.Context, Bequest) error
 	// Inherit serves ranges whose whole tails the node has, and whose mark is saved.
 	Inherit(context.Context, []Tail) error
+	// Carry returns once the node's own log has the tails of ranges that it has inherited. Their giver may then make its will.
+	Carry(context.Context, []Burden) error
 	// Settled returns once the lease of a range lags no mark of the node's.
 	Settled(context.Context, keyspace.Range) error
-	// Adopt serves ranges whose leases have been swapped to the node.
+	// Adopt serves ranges whose leases have been swapped to the node, or resolve to it.
 	Adopt(context.Context, Parcel) error
 	// Serving reports whether the named node is at this address and has not stopped. A closed port is a plain no.
 	Serving(ctx context.Context, name string) (bool, error)
@@ -72,6 +74,11 @@ func (e *Engine) Bequeath(ctx context.Context, b Bequest) error { return e.heir.
 
 // Inherit implements Peer.
 func (e *Engine) Inherit(_ context.Context, tails []Tail) error { return e.heir.inherit(tails) }
+
+// Carry implements Peer.
+func (e *Engine) Carry(ctx context.Context, burdens []Burden) error {
+	return e.heir.carry(ctx, burdens)
+}
 
 // Settled implements Peer.
 func (e *Engine) Settled(ctx context.Context, span keyspace.Range) error {

@@ -71,6 +71,9 @@ func (r *reporter) describe(h *holding, s *control.Storage) control.RangeLoad {
 	if h.waits.failing() || h.state == inheriting && r.clock.Now()-h.legacy.since >= failingAfter {
 		s.Stuck = append(s.Stuck, h.span)
 	}
+	if h.record.Value.Wills > 0 {
+		s.Willed++
+	}
 	if h.closed() {
 		s.Moving++
 	}

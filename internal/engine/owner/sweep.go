@@ -23,6 +23,7 @@ import (
 
 // A compaction's leavings are deleted by name. Besides, a range's packs are listed firstSweep into each tenure, for what
 // earlier holders left, and then every laterSweeps, for uploads that landed late. Both are multiples of the grace.
+// A giver that makes a will, and leaves nothing, passes its own time on.
 const (
 	firstSweep     = 20
 	laterSweeps    = 240
@@ -38,8 +39,6 @@ type sweeper struct {
 	volumes *volumes
 	// inHidden erases what has landed late among the parts that a lease's lost catalog hides. Those cannot be deleted.
 	inHidden func(lease.Record) error
-	// Only sweepDue uses nextRound.
-	nextRound map[*holding]time.Duration
 	// Below firstDepth the fleet seems to have no lease. One may only be missing for now, so an erasure looks all the same, and so does each round.
 	firstDepth atomic.Int64
 
@@ -49,18 +48,19 @@ type sweeper struct {
 
 type sweep struct {
 	due   time.Duration
+	span  keyspace.Range
 	lease lease.Record
 	// keys, unless nil, is all that is to be deleted.
 	keys []string
 }
 
 func newSweeper(l *life, t *table, v *volumes) *sweeper {
-	return &sweeper{life: l, table: t, volumes: v, nextRound: map[*holding]time.Duration{}}
+	return &sweeper{life: l, table: t, volumes: v}
 }
 
 // schedule has the packs that l does not name deleted, once their readers have had the grace.
 func (s *sweeper) schedule(l lease.Record) {
-	s.add(sweep{lease: l})
+	s.add(sweep{span: l.Value.Range, lease: l})
 }
 
 // replaced is schedule for when l has just stopped naming some objects. It lists nothing, unless another range may name them.
@@ -78,7 +78,7 @@ func (s *sweeper) replaced(l lease.Record, packs []lease.Pack, archives []lease.
 	for _, a := range archives {
 		note(a.Key(), a.Range)
 	}
-	if s.add(sweep{keys: keys}); len(keys) < len(packs)+len(archives) {
+	if s.add(sweep{span: l.Value.Range, keys: keys}); len(keys) < len(packs)+len(archives) {
 		s.schedule(l)
 	}
 }
@@ -92,17 +92,33 @@ func (s *sweeper) add(next sweep) {
 
 func (s *sweeper) scheduleRounds() {
 	now := s.clock.Now()
-	maps.DeleteFunc(s.nextRound, func(h *holding, _ time.Duration) bool { return h.tenure.Err() != nil })
 	for _, h := range s.table.all() {
-		if next, known := s.nextRound[h]; !known {
-			s.nextRound[h] = now + firstSweep*s.SweepGrace
-		} else if next <= now {
-			s.nextRound[h] = now + laterSweeps*s.SweepGrace
+		h.mu.Lock()
+		h.sweepAt = cmp.Or(h.sweepAt, now+firstSweep*s.SweepGrace)
+		due := h.sweepAt <= now
+		if due {
+			h.sweepAt = now + laterSweeps*s.SweepGrace
+		}
+		h.mu.Unlock()
+		if due {
 			s.firstDepth.Store(0)
 			// Safeguard: recurring sweeps.
 			s.schedule(h.sweepable())
 		}
 	}
+}
+
+// dueIn returns how soon h's packs are to be listed. It is zero if this node has left something of the range to be deleted.
+func (s *sweeper) dueIn(h *holding) time.Duration {
+	s.mu.Lock()
+	left := slices.ContainsFunc(s.pending, func(next sweep) bool { return next.span.Covers(h.span) })
+	s.mu.Unlock()
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	if left || h.sweepAt == 0 {
+		return 0
+	}
+	return max(h.sweepAt-s.clock.Now(), 1)
 }
 
 // takeDue returns the newest due lease of each range, and the due keys.
@@ -175,7 +191,7 @@ func (s *sweeper) sweep(due map[keyspace.Range]lease.Record, routine bool) (shar
 		// Safeguard: sweeping split ranges.
 		for r := leaf.Parent(); r.Valid() && (!routine || int64(r.Depth()) >= s.firstDepth.Load()) && !seen[r]; r = r.Parent() {
 			seen[r] = true
-			switch parent, failure := lease.Read(s.ctx, s.Store, r); {
+			switch parent, failure := lease.ReadStored(s.ctx, s.Store, r); {
 			case errors.Is(failure, bucket.ErrNotFound):
 				if routine {
 					s.firstDepth.Store(int64(r.Depth()) + 1)

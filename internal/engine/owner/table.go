@@ -23,6 +23,8 @@ type table struct {
 	served   map[keyspace.Range]uint64 // the highest epoch ever held
 	moved    map[keyspace.Range]lease.Route
 	retiring bool
+	// willBegun says that a handoff has set out to end with a will.
+	willBegun bool
 	// gains counts the ranges that have been installed.
 	gains uint64
 	// leaving has the holdings that a mark has given away, until their leases have moved.
@@ -109,7 +111,7 @@ func (t *table) unpacked(mark uint64) nodelog.Needed {
 		h.mu.Lock()
 		// Safeguard: a bequeathed tail that outlasts a trim.
 		// Safeguard: trimming only what no lease needs.
-		if tails[h] = h.tail; h.closed() {
+		if tails[h] = h.unpacked(); h.closed() {
 			// Safeguard: a mark that outlasts a trim.
 			mark = min(mark, h.markFrom)
 		}
@@ -133,6 +135,7 @@ func (t *table) revisions() nodelog.Revisions {
 }
 
 // pass notes that a lease has been changed since the revision that this node last held. It needs mu.
+// A will changes no revision, but counts too: a fencer that missed the will would then refuse the range.
 func (t *table) pass(last lease.Record) {
 	t.passed[last.Value.Range] = max(t.passed[last.Value.Range], last.Revision+1)
 }
@@ -180,8 +183,8 @@ func (t *table) reached(span keyspace.Range, epoch uint64) bool {
 func (t *table) caughtUp(granted lease.Record) {
 	for _, h := range t.of([]keyspace.Range{granted.Value.Range}) {
 		h.mu.Lock()
-		if h.state == inheriting && h.epoch == granted.Value.Epoch && len(h.legacy.moved) == 0 {
-			h.legacy.moved <- granted
+		if h.state == inheriting && h.epoch == granted.Value.Epoch {
+			h.legacy.hear(granted)
 		}
 		h.mu.Unlock()
 	}

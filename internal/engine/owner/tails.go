@@ -29,6 +29,13 @@ func sizesOf(holdings []*holding) (sizes []tailSize) {
 	return sizes
 }
 
+func tailBytesOf(holdings []*holding) (bytes int64) {
+	for _, size := range sizesOf(holdings) {
+		bytes += size.bytes
+	}
+	return bytes
+}
+
 // worthPacking picks the tails that are to become packs. Each costs two requests, so the largest go first.
 func (t Tuning) worthPacking(sizes []tailSize, now time.Time) (worth []*holding) {
 	slices.SortStableFunc(sizes, func(a, b tailSize) int { return cmp.Compare(a.bytes, b.bytes) })

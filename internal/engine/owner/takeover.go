@@ -143,7 +143,7 @@ func (t *taker) recoverFrom(o control.RecoverOrder) error {
 	for name, quiet := range o.Others {
 		givers[name] = onceTask(t.ctx, func() error { return t.relieve(name, quiet, o.SilentRelays) })
 	}
-	// Leases are read during the fence. If one changes meanwhile, its swap finds out.
+	// Leases are read during the fence. If one is swapped meanwhile, the fencer's own swap finds out.
 	var moves errgroup.Group
 	var mu sync.Mutex
 	taken := nodelog.Revisions{}
@@ -177,6 +177,11 @@ func (t *taker) recoverFrom(o control.RecoverOrder) error {
 				indexed, awaitNote := t.readAhead(current, move.To, o.Dir), t.noteForLost(current)
 				if err := cmp.Or(ended.wait(t.ctx), notes.wait(t.ctx)); err != nil {
 					return err
+				}
+				// The lease was resolved before the record was frozen, and its swap would not notice a will.
+				// Safeguard: heeding the will in the frozen record.
+				if log.Willed(current.Value) {
+					return record.ErrConflict
 				}
 				// Safeguard: granting a marked range to nobody else.
 				if _, marked := log.Heir(current.Value); marked {
@@ -315,7 +320,7 @@ func (t *taker) unlessLagging(read lease.Record, relieve func() error) error {
 // unlessStale turns damage into a conflict if the lease has changed since it was read: the log need only fit the newest.
 func unlessStale(l *life, read lease.Record, err error) error {
 	if errors.Is(err, record.ErrDamaged) {
-		now, failure := lease.Read(l.ctx, l.Store, read.Value.Range)
+		now, failure := lease.ReadStored(l.ctx, l.Store, read.Value.Range)
 		if failure != nil {
 			return failure
 		}
@@ -373,6 +378,7 @@ func eachLease(l *life, ranges []keyspace.Range, visit func(lease.Record) error)
 	defer l.governor.Burst()()
 	var group errgroup.Group
 	group.SetLimit(parallelLeases)
+	reader := lease.NewReader(l.Store)
 	for _, r := range ranges {
 		group.Go(func() error {
 			if !r.Valid() {
@@ -380,7 +386,7 @@ func eachLease(l *life, ranges []keyspace.Range, visit func(lease.Record) error)
 			}
 			var leaves []lease.Record
 			err := l.governor.Request(l.ctx, func() (err error) {
-				leaves, err = lease.Leaves(l.ctx, l.Store, r)
+				leaves, err = reader.Leaves(l.ctx, r)
 				return err
 			})
 			for _, leaf := range leaves {

@@ -41,6 +41,8 @@ type Tuning struct {
 	ShortTail int64
 	// SwapGap is the time between starting on one lease of a handoff and the next.
 	SwapGap time.Duration
+	// RewriteGap is the time between the swaps of leases that only lag wills.
+	RewriteGap time.Duration
 	// UpkeepPace is the pause for each byte that a checkpoint or compaction works through, unless it
 	// is falling behind. On few cores, all ranges at once would keep requests waiting for a second.
 	UpkeepPace time.Duration
@@ -75,6 +77,7 @@ func DefaultTuning(memoryBytes, diskBytes int64) Tuning {
 		SweepGrace:      15 * time.Second,
 		ShortTail:       256 << 10,
 		SwapGap:         2500 * time.Microsecond / time.Duration(cores),
+		RewriteGap:      10 * time.Second,
 		UpkeepPace:      200 * time.Nanosecond / time.Duration(cores*cores),
 		CompactGap:      time.Second,
 		CopiesAhead:     min(cores, governor.MostCopies),

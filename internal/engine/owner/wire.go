@@ -22,6 +22,7 @@ func mountPeer(mux *http.ServeMux, p Peer) {
 	rpc.HandleCommand(mux, "/peer/expect", p.Expect)
 	handleBulky(mux, "/peer/bequeath", p.Bequeath)
 	rpc.HandleCommand(mux, "/peer/inherit", p.Inherit)
+	rpc.HandleCommand(mux, "/peer/carry", p.Carry)
 	rpc.HandleCommand(mux, "/peer/settled", p.Settled)
 	handleBulky(mux, "/peer/adopt", p.Adopt)
 	rpc.Handle(mux, "/peer/serving", p.Serving)
@@ -56,6 +57,10 @@ func (r remotePeer) Bequeath(ctx context.Context, b Bequest) error {
 
 func (r remotePeer) Inherit(ctx context.Context, tails []Tail) error {
 	return rpc.Command(ctx, r.client, r.addr, "/peer/inherit", tails)
+}
+
+func (r remotePeer) Carry(ctx context.Context, burdens []Burden) error {
+	return rpc.Command(ctx, r.client, r.addr, "/peer/carry", burdens)
 }
 
 func (r remotePeer) Settled(ctx context.Context, span keyspace.Range) error {

@@ -25,6 +25,8 @@ type Member struct {
 	PID  int    `json:"pid"`
 	// Build is its version of Sluice.
 	Build string `json:"build,omitempty"`
+	// Protocol is the newest that it speaks. One of protocol 6 leaves it out.
+	Protocol int `json:"protocol,omitempty"`
 	// Listens has the addresses at which any of its ports, or its nodes', can be reached: prefixes, with spaces between.
 	Listens string `json:"listens,omitempty"`
 	// Dir is the process's local data, if it has any.

@@ -116,6 +116,8 @@ type ReportOrder struct {
 	ReliefExpected bool `json:"reliefExpected,omitempty"`
 	// AtRest says that no rollout is open, and that no range is to move or split. A node whose packs fit on its disk then fetches all that it lacks.
 	AtRest bool `json:"atRest,omitempty"`
+	// RewriteLeases says that some process cannot resolve wills. The node stores all its leases that lag them.
+	RewriteLeases bool `json:"rewriteLeases,omitempty"`
 	// FeedURL, unless nil, is where the node is to send entries. If it is empty, they are dropped.
 	FeedURL *string `json:"feedUrl,omitempty"`
 	// Atlas, unless nil, has the routes of all the fleet's ranges. See package routes.
@@ -150,6 +152,8 @@ type HandoffOrder struct {
 	Moves []Move `json:"moves"`
 	// RollsBack says that a rollback is taking the ranges from the node's release.
 	RollsBack bool `json:"rollsBack,omitempty"`
+	// MayWill says that every process which reads the fleet's leases resolves wills.
+	MayWill bool `json:"mayWill,omitempty"`
 }
 
 // AcquireOrder goes to the node that is to serve Ranges.

@@ -89,7 +89,9 @@ type Storage struct {
 	Handoff *HandoffTimes `json:"handoff,omitempty"`
 	// Unsettled counts the ranges that the node has handed on, and whose leases it has yet to move.
 	Unsettled int `json:"unsettled,omitempty"`
-	// LeaseLag is the longest that a range which a mark gave to the node has waited for its lease to say so.
+	// Willed counts the held ranges whose stored leases name the node only through wills.
+	Willed int `json:"willed,omitempty"`
+	// LeaseLag is the longest that a range which a mark gave to the node has waited for its lease, or a will, to say so.
 	LeaseLag time.Duration `json:"leaseLag,omitempty"`
 	Cells    int           `json:"cells"`
 	// Schemas counts those of the cells whose ranges' indexes have been read.

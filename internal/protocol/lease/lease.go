@@ -42,6 +42,8 @@ type Lease struct {
 	Age time.Duration `json:"age,omitempty"`
 	// Clocked, unless zero, is a Unix second since which the cluster's clock has stamped all the range's commits.
 	Clocked int64 `json:"clocked,omitempty"`
+	// Wills counts those that were applied to the stored lease to get this one. It is zero in the store.
+	Wills int `json:"wills,omitempty"`
 	// Split says that the range's halves have taken over. After it, only HalvesMade may change.
 	Split bool `json:"split,omitempty"`
 	// HalvesMade is set before either half changes. From then on a missing half is lost, not yet to be made.
@@ -106,7 +108,7 @@ func (l Lease) Grant(to Node) (Lease, error) {
 	}
 	l.Epoch++
 	l.Holder, l.Floor, l.LogFrom = to, max(l.Floor, to.Release), 0
-	l.TakenFrom = ""
+	l.TakenFrom, l.Wills = "", 0
 	return l, nil
 }
 

@@ -16,7 +16,7 @@ import (
 	"sluice.dev/sluice/internal/protocol/keyspace"
 )
 
-// Record is a stored revision of a lease.
+// Record is a stored revision of a lease, or what wills have made of one.
 type Record = record.Record[Lease]
 
 // Key is where the lease of r is stored, within its fleet's prefix.
@@ -53,6 +53,7 @@ func create(ctx context.Context, s record.Store, l Lease) (Record, error) {
 // Swap is record.Swap for a lease. Any reader may finish a split, even before the holder has learnt that the swap
 // which began it has landed. That is no conflict, since only the holder splits a lease: Swap then returns the finished one.
 func Swap(ctx context.Context, s record.Store, old Record, next Lease) (Record, error) {
+	next.Wills = 0
 	current, err := record.Swap(ctx, s, Key(next.Range), old, next)
 	// Safeguard: a split that another has finished is no conflict.
 	if next.Split && current.Value.Split && current.Value.Epoch == next.Epoch && errors.Is(err, record.ErrConflict) {
@@ -61,8 +62,22 @@ func Swap(ctx context.Context, s record.Store, old Record, next Lease) (Record, 
 	return current, err
 }
 
-// Read returns the lease of r, which must exist: a missing one is record.ErrDamaged.
+// Read returns the lease of r, with its holders' wills applied. It must exist: a missing one is record.ErrDamaged.
 func Read(ctx context.Context, s record.Store, r keyspace.Range) (Record, error) {
+	return NewReader(s).Read(ctx, r)
+}
+
+// Read is the function of that name.
+func (r *Reader) Read(ctx context.Context, span keyspace.Range) (Record, error) {
+	found, err := ReadStored(ctx, r.store, span)
+	if err != nil {
+		return found, err
+	}
+	return r.resolve(ctx, found)
+}
+
+// ReadStored is Read for a caller that needs only the packs, the history or the revision. The holder may have made a will since.
+func ReadStored(ctx context.Context, s record.Store, r keyspace.Range) (Record, error) {
 	found, err := record.Read[Lease](ctx, s, Key(r))
 	switch {
 	case errors.Is(err, bucket.ErrNotFound):
@@ -110,13 +125,13 @@ func AllThrough(ctx context.Context, s record.Store, pass func(ctx context.Conte
 		return nil, fmt.Errorf("%w: some of the fleet's leases are missing", record.ErrDamaged)
 	}
 	level := keyspace.Level(first.Depth())
-	leaves := make([][]Record, len(level))
+	leaves, reader := make([][]Record, len(level)), NewReader(s)
 	group, ctx := errgroup.WithContext(ctx)
 	group.SetLimit(parallelRequests)
 	for i, r := range level {
 		group.Go(func() error {
 			return pass(ctx, func() (err error) {
-				leaves[i], err = Leaves(ctx, s, r)
+				leaves[i], err = reader.Leaves(ctx, r)
 				return err
 			})
 		})
@@ -127,24 +142,33 @@ func AllThrough(ctx context.Context, s record.Store, pass func(ctx context.Conte
 
 // Leaves returns the leases that together cover r, and finishes any split that it meets.
 func Leaves(ctx context.Context, s record.Store, r keyspace.Range) ([]Record, error) {
-	found, err := Read(ctx, s, r)
+	return NewReader(s).Leaves(ctx, r)
+}
+
+// Leaves is the function of that name.
+func (r *Reader) Leaves(ctx context.Context, span keyspace.Range) ([]Record, error) {
+	found, err := ReadStored(ctx, r.store, span)
 	if err != nil {
 		return nil, err
 	}
-	return leavesOf(ctx, s, found)
+	return r.leavesOf(ctx, found)
 }
 
-func leavesOf(ctx context.Context, s record.Store, found Record) ([]Record, error) {
+func (r *Reader) leavesOf(ctx context.Context, found Record) ([]Record, error) {
 	if !found.Value.Split {
-		return []Record{found}, nil
+		leaf, err := r.resolve(ctx, found)
+		if err != nil {
+			return nil, err
+		}
+		return []Record{leaf}, nil
 	}
-	halves, err := FinishSplit(ctx, s, found)
+	halves, err := FinishSplit(ctx, r.store, found)
 	if err != nil {
 		return nil, err
 	}
 	var leaves []Record
 	for _, half := range halves {
-		below, err := leavesOf(ctx, s, half)
+		below, err := r.leavesOf(ctx, half)
 		if err != nil {
 			return nil, err
 		}
@@ -153,14 +177,14 @@ func leavesOf(ctx context.Context, s record.Store, found Record) ([]Record, erro
 	return leaves, nil
 }
 
-// FinishSplit returns the current leases of the halves of a split lease. It makes them, unless that has been done.
+// FinishSplit returns the stored leases of the halves of a split lease. It makes them, unless that has been done.
 func FinishSplit(ctx context.Context, s record.Store, parent Record) ([2]Record, error) {
 	var halves [2]Record
 	var group errgroup.Group
 	for i, half := range parent.Value.Range.Halves() {
 		group.Go(func() (err error) {
 			if parent.Value.HalvesMade {
-				halves[i], err = Read(ctx, s, half)
+				halves[i], err = ReadStored(ctx, s, half)
 			} else {
 				halves[i], err = create(ctx, s, parent.Value.Half(half))
 			}

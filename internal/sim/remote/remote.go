@@ -99,6 +99,11 @@ func (n Node) Inherit(ctx context.Context, tails []owner.Tail) error {
 	return command(ctx, n, "inherit", tails, (*owner.Engine).Inherit)
 }
 
+// Carry implements owner.Peer.
+func (n Node) Carry(ctx context.Context, burdens []owner.Burden) error {
+	return command(ctx, n, "carry", burdens, (*owner.Engine).Carry)
+}
+
 // Settled implements owner.Peer.
 func (n Node) Settled(ctx context.Context, span keyspace.Range) error {
 	return command(ctx, n, "settled", span, (*owner.Engine).Settled)

@@ -188,7 +188,7 @@ func (k *Keeper) refreshIfDue(ctx context.Context, fleetID string, span keyspace
 func (k *Keeper) refresh(ctx context.Context, r *refresh, c *rangeCopy) error {
 	var current lease.Record
 	err := k.paced(ctx, r, requestBytes, func() (err error) {
-		current, err = lease.Read(ctx, r.store, r.span)
+		current, err = lease.ReadStored(ctx, r.store, r.span)
 		return err
 	})
 	if err != nil {

@@ -6,6 +6,7 @@ package health
 
 import (
 	"slices"
+	"sync"
 	"time"
 
 	"sluice.dev/sluice/internal/controller/diagnose"
@@ -58,6 +59,7 @@ func check(f *diagnose.Fleet, holders diagnose.Nodes, last Memo) (r Report) {
 	case f.Unknown > 0 && f.Moving == 0:
 		unheld.Add(unreported{f.Unknown})
 	}
+	older := sync.OnceValue(func() bool { return f.Nodes.Any((*diagnose.Node).PredatesWills) })
 	for _, n := range holders {
 		switch outdated := staleness(f, n); {
 		// Its troubles are what the rollout is there to end. But a recovery that failed may still be moving ranges.
@@ -81,6 +83,9 @@ func check(f *diagnose.Fleet, holders diagnose.Nodes, last Memo) (r Report) {
 			lagging.Add(logBehind{n.Name, n.Report.Storage.LogLag})
 		case n.Report.Storage.LeaseLag >= timing.LeaseLag && !f.LeavesLag:
 			lagging.Add(leasesBehind{n.Name, n.Report.Storage.LeaseLag})
+		case n.Report.Storage.Willed > 0 && older() && !f.LeavesFlood:
+			lagging.Add(leasesWilled{n.Name, n.Report.Storage.Willed})
+			r.Ask = append(r.Ask, n.Name)
 		// A node that wakes from a pause reports its ranges before it has found out whether it still has them.
 		case n.Report.Storage.MayBeFenced && !f.LeavesLag:
 			stale.Add(mayBeFenced{n.Name})

@@ -81,6 +81,10 @@ type (
 		node string
 		lag  time.Duration
 	}
+	leasesWilled struct {
+		node   string
+		leases int
+	}
 	cellsRestoring struct {
 		node  string
 		cells int
@@ -88,6 +92,10 @@ type (
 )
 
 func (r logBehind) String() string { return fmt.Sprintf("%s is %s behind", r.node, tenths(r.lag)) }
+
+func (r leasesWilled) String() string {
+	return fmt.Sprintf("%s has %d leases to rewrite for a program of Sluice 0.5.0", r.node, r.leases)
+}
 
 func (r leasesBehind) String() string {
 	return fmt.Sprintf("the leases of %s are %s behind", r.node, tenths(r.lag))

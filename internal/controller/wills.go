@@ -1,0 +1,58 @@
+package controller
+
+import (
+	"context"
+	"slices"
+
+	"sluice.dev/sluice/internal/controller/observe"
+	"sluice.dev/sluice/internal/engine/nodelog"
+	"sluice.dev/sluice/internal/protocol/cluster"
+	"sluice.dev/sluice/internal/protocol/keyspace"
+	"sluice.dev/sluice/internal/protocol/lease"
+)
+
+// This file keeps wills from the processes that cannot resolve them. Controllers need not be asked: once one of protocol 7 has led, no older one does.
+
+// readers is what the leader knows of the processes that read a fleet's leases, or its nodes' records.
+type readers uint8
+
+const (
+	someUnknown readers = iota
+	allResolveWills
+	// someOlder has the fleet's nodes store every lease that lags a will.
+	someOlder
+)
+
+func isOlder(m cluster.Member) bool { return m.Protocol < lease.WillProtocol }
+
+// readers counts a host or a gateway for as long as the store lists it, since one that is silent may come back. The caller has the lock.
+func (r *runner) readers() readers {
+	gateways := r.term.gateways.role
+	switch {
+	case r.term.hosts.anyOlder(), slices.ContainsFunc(*gateways.last.Load(), isOlder), slices.ContainsFunc(r.known.Nodes, (*observe.Node).PredatesWills):
+		return someOlder
+	case gateways.listed.Load():
+		return allResolveWills
+	}
+	return someUnknown
+}
+
+func (h *hostTable) anyOlder() bool {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	return slices.ContainsFunc(h.sorted, func(m *machine) bool { return isOlder(m.Member) })
+}
+
+// forOlderFencer is for a recovery. A fencer that cannot resolve wills would find none of the lost node's leases.
+func (r *runner) forOlderFencer(fencer, lost *observe.Node, ranges []keyspace.Range, send call) call {
+	if !fencer.PredatesWills() || r.policy.Confined || lost.Report != nil && lost.Report.Protocol < lease.WillProtocol {
+		return send
+	}
+	name := lost.Name
+	return func(ctx context.Context) error {
+		if err := nodelog.RewriteLeases(ctx, r.data, name, ranges); err != nil {
+			return err
+		}
+		return send(ctx)
+	}
+}

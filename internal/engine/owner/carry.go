@@ -1,0 +1,129 @@
+package owner
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"time"
+
+	"sluice.dev/sluice/internal/protocol/lease"
+)
+
+// This file has the heir's side of a will.
+
+// Burden is what an heir takes on for a range that is to be willed to it.
+type Burden struct {
+	Tail
+	// SweepIn, unless zero, is how soon the range's packs are due to be listed.
+	SweepIn time.Duration `json:"sweepIn,omitempty"`
+}
+
+// carry is Peer.Carry.
+func (r *heir) carry(ctx context.Context, burdens []Burden) error {
+	if !r.table.mayCarry() {
+		return errors.New("a node that has made a will carries no tail")
+	}
+	for _, b := range burdens {
+		h := r.table.find(b.Range.First())
+		if h == nil || h.span != b.Range {
+			return fmt.Errorf("%s does not serve range %s", r.Node.Name, b.Range)
+		}
+		// A range that cannot be loaded cannot pack, split or repair a tail.
+		if err := r.books.load(ctx, h); err != nil {
+			return err
+		}
+		if !h.beginCarrying(b) {
+			return fmt.Errorf("the lease of range %s has moved", b.Range)
+		}
+	}
+	return startTask(r.checkpointer.saveCarried).wait(ctx)
+}
+
+// beginCarrying has each trim keep an inherited tail from now on. It reports false if h has no such tail.
+func (h *holding) beginCarrying(b Burden) bool {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	if h.state != inheriting || tailOf(h.legacy.stored.Value) != b.Tail {
+		return false
+	}
+	h.legacy.carried, h.legacy.sweepIn = true, b.SweepIn
+	return true
+}
+
+// saveCarried returns once the record names a tail object with all that the holdings carry.
+func (c *checkpointer) saveCarried() error {
+	if err := c.journal.PassCarriedSlot(c.ctx); err != nil {
+		return err
+	}
+	if err := c.trimming.Acquire(c.ctx, 1); err != nil {
+		return context.Cause(c.ctx)
+	}
+	defer c.trimming.Release(1)
+	needed := c.needed()
+	if needed.From <= lease.CarriedSlot {
+		return errors.New("a mark keeps the log from being trimmed")
+	}
+	// Any other trim takes the commits of earlier slots to be in tail objects already.
+	// Safeguard: carrying in a fresh tail object.
+	needed.Exactly = true
+	return c.journal.Trim(c.ctx, needed)
+}
+
+// unpacked returns the commits that a trim must keep for h. The caller has mu.
+func (h *holding) unpacked() []logged {
+	if h.legacy == nil || !h.legacy.carried {
+		return h.tail
+	}
+	tail := make([]logged, 0, len(h.legacy.commits)+len(h.tail))
+	for _, d := range h.legacy.commits {
+		tail = append(tail, logged{d, lease.CarriedSlot})
+	}
+	// Safeguard: a carried tail that outlasts a trim.
+	return append(tail, h.tail...)
+}
+
+// keepCarried makes the inherited commits h's own, unless the lease that now names this node has them in a pack. The caller has the turn.
+func (b *books) keepCarried(h *holding, granted lease.Record) bool {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	l := h.legacy
+	// A giver of protocol 6 leaves the position at the first slot beside its pack, but has nothing carried.
+	// Safeguard: shedding only what the position has passed.
+	if !l.carried || granted.Value.LogFrom > lease.CarriedSlot {
+		return false
+	}
+	if granted.Revision > l.stored.Revision {
+		h.record = granted
+	} else { // Whoever resolved it may have read the lease before the giver's last swap.
+		h.record.Value.Wills = l.stored.Value.Wills + 1
+	}
+	// No swap has taken the lease past what the giver was uploading, so sweeps still spare that.
+	// Safeguard: erasing the uploads of a giver that made a will.
+	h.uploads.abandoned = max(h.uploads.abandoned, l.stored.Revision+1)
+	if l.sweepIn > 0 {
+		h.sweepAt = b.clock.Now() + l.sweepIn
+	}
+	h.tail, h.tailBytes, h.legacy = h.unpacked(), h.tailBytes+l.bytes, nil
+	b.tailBytes.Add(l.bytes)
+	h.become(serving)
+	return true
+}
+
+// heardOfWill looks for the will of a giver that has not told of one, and passes it on to an inherited holding.
+func (s *settler) heardOfWill(ctx context.Context, h *holding, l *legacy) bool {
+	h.mu.Lock()
+	carried := l.carried
+	h.mu.Unlock()
+	if !carried {
+		return false
+	}
+	will, err := lease.ReadWill(ctx, s.Store, l.stored.Value.Holder.Name)
+	if err != nil || !will.Ends(l.stored.Value) {
+		return false
+	}
+	resolved, err := will.Apply(l.stored)
+	if err == nil {
+		s.books.table.caughtUp(resolved)
+	}
+	return err == nil
+}

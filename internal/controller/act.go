@@ -184,7 +184,7 @@ func (r *runner) nodeCall(o observe.Order) call {
 		}
 		newest := r.known.Record.Newest()
 		rollsBack := newest.RollbackTo != 0 && n.Release != newest.Number && o.Moves[0].To.Release == newest.Number
-		return with(r.link(n).Handoff, control.HandoffOrder{Order: head, Moves: o.Moves, RollsBack: rollsBack})
+		return with(r.link(n).Handoff, control.HandoffOrder{Order: head, Moves: o.Moves, RollsBack: rollsBack, MayWill: r.wills == allResolveWills})
 	case action.Acquire:
 		return r.acquire(o, n, r.known.Node(n.For), o.Ranges)
 	case action.Split:
@@ -210,7 +210,7 @@ func (r *runner) nodeCall(o observe.Order) call {
 				order.Others[name] = r.quiet(other)
 			}
 		}
-		return r.unlessOlderLeases(n, o.Ranges, r.recoverCall(o.Peer, n, order))
+		return r.unlessOlderLeases(n, o.Ranges, r.forOlderFencer(o.Peer, n, o.Ranges, r.recoverCall(o.Peer, n, order)))
 	}
 	sweep := r.recoverCall(o.Peer, n, order)
 	return func(ctx context.Context) error {

@@ -168,10 +168,11 @@ func TestAWillOutlivesEitherSide(t *testing.T) {
 			s.failOver(s.b, 3)
 		},
 		"the will comes after the giver was fenced": func(s *script) {
-			s.once(s.a, "PUT", "nodes/a", late(time.Second))
+			s.once(s.a, "PUT", "nodes/a", late(500*time.Millisecond))
 			s.once(s.c, "PUT", "leases/", late(3*time.Second))
 			s.bequeath(s.a, s.b)
-			s.Run(300 * time.Millisecond)
+			s.lose(s.a, "PUT", "log/") // Or the giver would find its seal first.
+			s.Run(200 * time.Millisecond)
 			s.must(s.wait(s.recover(s.a, s.c)))
 			s.Run(5 * time.Second)
 			s.expectLease(s.b, 0)

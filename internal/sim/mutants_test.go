@@ -26,7 +26,7 @@ var mutants = []removal{
 	{"a commit in one tail object only", "kept[i].Slot >= trimmed }):]", "kept[i].Slot >= trimmed })/2:]"},
 	{"a tail object ends at the trim mark", "range below(tails[h], mark)", "range tails[h]"},
 	{"slot numbers in tail objects", "codec.AppendInt(b, c.Slot)", "codec.AppendInt(b, c.Slot+1000)"},
-	{"deleting a dead node's tail objects", "deleteTails(ctx, s, node, math.MaxUint64)", "deleteTails(ctx, s, node, 0*math.MaxUint64)"},
+	{"deleting a dead node's tail objects", "keep, math.MaxUint64)", "keep, 0*math.MaxUint64)"},
 	{"sweeping a live log", "c.journal.Sweep(c.ctx)", "nil"},
 	{"sparing a replaced pack that a sibling names", "of == l.Value.Range {", "true {"},
 	{"merging every fresh pack", "min(from, l.FirstFresh())", "max(from, len(l.Packs)-1)"},

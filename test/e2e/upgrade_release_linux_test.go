@@ -8,8 +8,14 @@ import (
 	"testing"
 	"time"
 
+	"sluice.dev/sluice/internal/base/bucket"
+	"sluice.dev/sluice/internal/base/clock"
+	"sluice.dev/sluice/internal/base/record"
 	"sluice.dev/sluice/internal/bench/rig"
 	"sluice.dev/sluice/internal/bench/testcluster"
+	"sluice.dev/sluice/internal/controller/admin"
+	"sluice.dev/sluice/internal/protocol/cluster"
+	"sluice.dev/sluice/internal/protocol/lease"
 )
 
 // A running cluster of this version must upgrade unnoticed.
@@ -44,9 +50,30 @@ func TestTheLastReleaseIsUpgradedUnnoticed(t *testing.T) {
 	s.subscribed(func() { s.Run("env", "set", fleet, "A=1", "--wait") })
 	s.subscribed(func() { s.Run("rollback", fleet, "--wait") })
 	s.wantVersion(ours.name)
+	if s.willedLeases() == 0 {
+		t.Error("no rollout has made a will")
+	}
+	s.subscribed(func() { s.Run("rollback", fleet, "--to", "1", "--wait") })
+	if s.wantVersion(released.name); s.willedLeases() > 0 {
+		t.Error("leases lag wills under a program that cannot resolve them")
+	}
 	s.Run("env", "set", pastFleet, "A=1", "--wait")
 	past.wantHistory("after another rollout")
 	s.wantNoFailure()
+}
+
+// willedLeases counts those of the fleet that name their holders only through wills.
+func (s servingSite) willedLeases() (n int) {
+	described, err := admin.Describe.Call(s.Context(), s.Admin, admin.Ref{Fleet: fleet})
+	s.Must(err)
+	leases, err := lease.All(s.Context(), record.Store{Bucket: bucket.Within(s.Bucket, cluster.DataPrefix(described.ID)), Clock: clock.System()})
+	s.Must(err)
+	for _, l := range leases {
+		if l.Value.Wills > 0 {
+			n++
+		}
+	}
+	return n
 }
 
 const pastFleet = "past"

@@ -87,21 +87,15 @@ func createSlot(ctx context.Context, s record.Store, key string, data []byte) er
 	return err
 }
 
-// delete deletes every slot that exists and is not to be kept, those that landed late included.
-func (set slotSet) delete(ctx context.Context, s record.Store, keep func(listedSlot) bool) error {
-	slots, err := set.list(ctx, s, 0)
-	if err != nil {
-		return err
-	}
-	return set.deleteListed(ctx, s, slots, keep)
+func (set slotSet) deleteListed(ctx context.Context, s record.Store, slots []listedSlot, keep func(listedSlot) bool) error {
+	return s.Delete(ctx, set.keysBut(slots, keep))
 }
 
-func (set slotSet) deleteListed(ctx context.Context, s record.Store, slots []listedSlot, keep func(listedSlot) bool) error {
-	var keys []string
+func (set slotSet) keysBut(slots []listedSlot, keep func(listedSlot) bool) (keys []string) {
 	for _, slot := range slots {
 		if !keep(slot) {
 			keys = append(keys, set.key(slot.number))
 		}
 	}
-	return s.Delete(ctx, keys)
+	return keys
 }

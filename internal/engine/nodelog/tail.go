@@ -144,17 +144,13 @@ func readTails(ctx context.Context, s record.Store, node string, t Tails) (found
 	return foundTails{commits, cmp.Or(damage...)}, err
 }
 
-// deleteTails deletes a node's tail objects below a number, those that landed late included.
-func deleteTails(ctx context.Context, s record.Store, node string, below uint64) error {
+// listTails returns the keys of a node's tail objects below a number.
+func listTails(ctx context.Context, s record.Store, node string, below uint64) (keys []string, _ error) {
 	listed, err := s.List(ctx, tailPrefix(node), "")
-	if err != nil {
-		return err
-	}
-	var keys []string
 	for _, info := range listed {
 		if info.Key < TailKey(node, below) {
 			keys = append(keys, info.Key)
 		}
 	}
-	return s.Delete(ctx, keys)
+	return keys, err
 }

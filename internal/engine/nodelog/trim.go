@@ -89,16 +89,26 @@ func bySlot(commits []Logged) []Logged {
 
 // Sweep deletes what landed in the store after Trim had deleted it. It must not run with Trim or Close.
 func (w *Writer) Sweep(ctx context.Context) error {
-	return errors.Join(
-		ownSlots(w.node).delete(ctx, w.store, func(slot listedSlot) bool { return slot.number >= w.trimmed }),
-		deleteTails(ctx, w.store, w.node, w.chain.From),
-	)
+	return deleteFound(ctx, w.store, w.node, func(slot listedSlot) bool { return slot.number >= w.trimmed }, w.chain.From)
 }
 
 // deleteLog deletes all of a log whose record says that it is empty, but for some slots.
 func deleteLog(ctx context.Context, s record.Store, node string, keep func(listedSlot) bool) error {
-	var group errgroup.Group
 	// Safeguard: deleting a dead node's tail objects.
-	group.Go(func() error { return deleteTails(ctx, s, node, math.MaxUint64) })
-	return errors.Join(ownSlots(node).delete(ctx, s, keep), group.Wait())
+	return deleteFound(ctx, s, node, keep, math.MaxUint64)
+}
+
+// deleteFound deletes, in one request, the node's slots that are not to be kept and its tail objects below a number. Those that landed late are included.
+func deleteFound(ctx context.Context, s record.Store, node string, keep func(listedSlot) bool, firstTail uint64) error {
+	var tails []string
+	var listing errgroup.Group
+	listing.Go(func() (err error) {
+		tails, err = listTails(ctx, s, node, firstTail)
+		return err
+	})
+	slots, err := ownSlots(node).list(ctx, s, 0)
+	if err = errors.Join(err, listing.Wait()); err != nil {
+		return err
+	}
+	return s.Delete(ctx, append(ownSlots(node).keysBut(slots, keep), tails...))
 }

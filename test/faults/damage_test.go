@@ -171,7 +171,7 @@ func TestABackupSavesWhatADamagedRangeLeaves(t *testing.T) {
 	l := startLab(t, testcluster.LabOptions{Hosts: 2})
 	load := serve(t, l, settings(2, noWatch), cells)
 	l.Must(load.Touch(l.Context(), cellsAtOnce))
-	l.Run("deploy", notes, release(t, "v2"), "--wait")
+	deployIntoPacks(l, release(t, "v2"))
 	load.stop()
 	ctx, dir := l.Context(), t.TempDir()
 	held := testkit.Must(lease.Find(ctx, fleetData(l), firstRange(load.Name(0)), keyspace.HashOf(load.Name(0)))).Value

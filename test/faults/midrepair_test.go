@@ -34,7 +34,7 @@ func TestARepairThatIsInterruptedLosesNothingOfItsBackup(t *testing.T) {
 		t.Run(victim, func(t *testing.T) {
 			l := startLab(t, testcluster.LabOptions{Hosts: 2})
 			load := serve(t, l, settings(2, noWatch), 100)
-			l.Run("deploy", notes, release(t, "v2"), "--wait")
+			deployIntoPacks(l, release(t, "v2"))
 			load.stop()
 			dir, cell := t.TempDir(), load.Name(0)
 			key := packsOf(l, cell, hasAny)[0].Key()

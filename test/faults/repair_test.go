@@ -49,7 +49,7 @@ func TestADamagedPackHoldsNoDeployOrDrainAndEndsByARepair(t *testing.T) {
 		t.Run(how, func(t *testing.T) {
 			l := startLab(t, testcluster.LabOptions{Hosts: 3})
 			load := serve(t, l, settings(2, noWatch), 100)
-			l.Run("deploy", notes, release(t, "v2"), "--wait")
+			deployIntoPacks(l, release(t, "v2"))
 			load.stop()
 			dir := t.TempDir()
 			packsOfFirstCell := func() ([]lease.Pack, error) {
@@ -95,7 +95,7 @@ func TestADamagedPackHoldsNoDeployOrDrainAndEndsByARepair(t *testing.T) {
 func TestDamageThatARolloutMeetsPausesItUntilItIsResumed(t *testing.T) {
 	l := startLab(t, testcluster.LabOptions{Hosts: 2})
 	load := serve(t, l, settings(2, noWatch), 100)
-	l.Run("deploy", notes, release(t, "v2"), "--wait")
+	deployIntoPacks(l, release(t, "v2"))
 	load.stop()
 	key := testcluster.Await(l.Cluster, func() ([]bucket.Info, error) { return fleetData(l).List(l.Context(), "packs/", "") }, func(packs []bucket.Info) bool { return len(packs) > 0 })[0].Key
 	awaitStatus(t, l, atRest)

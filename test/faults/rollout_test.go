@@ -201,7 +201,7 @@ func TestARolloutEndsWhileTrafficWakesColdCells(t *testing.T) {
 	l := startLab(t, testcluster.LabOptions{})
 	load := serve(t, l, settings(2, noWatch)+"limits: {memory: 64MiB, disk: 16MiB}\nnoWarmCopies: true\n", cells)
 	l.Must(load.Seed(l.Context(), traffic.Sizes{{Every: 1, Bytes: 200_000}}, cellsAtOnce))
-	l.Run("deploy", notes, release(t, "v1"), "--wait") // The cells leave the logs, for packs.
+	deployIntoPacks(l, release(t, "v1")) // The cells leave the logs, for packs.
 	before := packBytesRead(l)
 	load.goOn()
 	if packBytesRead(l) == before {

@@ -30,7 +30,7 @@ func TestCellsResumeAfterAnOutageWithNoRestore(t *testing.T) {
 	l := startLab(t, testcluster.LabOptions{})
 	// Hosts would read packs for their warm copies, and the store does not tell who reads.
 	load := serve(t, l, settings(3, noWatch)+"noWarmCopies: true\n", 300)
-	l.Run("deploy", notes, release(t, "v2"), "--wait") // There are packs that could be restored.
+	deployIntoPacks(l, release(t, "v2")) // There are packs that could be restored.
 	before := running(l)
 	heal := l.TroubleStore(store.Faults{Outage: true})
 	time.Sleep(sized(5*time.Second, time.Minute))
@@ -146,7 +146,7 @@ func damageAnObject(t *testing.T, kind string, missing bool) {
 	const cells = 100
 	l := startLab(t, testcluster.LabOptions{Hosts: 2})
 	load := serve(t, l, settings(2, noWatch), cells)
-	l.Run("deploy", notes, release(t, "v2"), "--wait")
+	deployIntoPacks(l, release(t, "v2"))
 	load.goOn()
 	load.stop()
 	ctx, data := l.Context(), fleetData(l)

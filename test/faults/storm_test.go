@@ -38,8 +38,10 @@ func TestRestoreStorm(t *testing.T) {
 	l.Run("rollout", "pause", notes)
 	l.Run("deploy", notes, release(t, "v1"))
 	heavy := fatten(t, load, nodes*perNode)
-	l.Run("rollout", "resume", notes)
-	awaitStatus(t, l, atRest)
+	withoutWills(l, func() {
+		l.Run("rollout", "resume", notes)
+		awaitStatus(t, l, atRest)
+	})
 
 	l.Apply(settings(nodes, rollout+endlessWatch) + cold)
 	l.Run("deploy", notes, release(t, "v2"))

@@ -40,7 +40,7 @@ func TestAPurgeErasesWarmCopies(t *testing.T) {
 	l.Run("deploy", notes, release(t, "v1"), "--wait")
 	first, second := markers.New(), markers.New()
 	text := []string{first, importSecret(t, l, first), second, importSecret(t, l, second)}
-	l.Run("deploy", notes, release(t, "v2"), "--wait") // A handoff packs every commit.
+	deployIntoPacks(l, release(t, "v2"))
 	awaitCopyOf(l, first)
 	l.Run("cell", "delete", notes, first, "--purge", "--yes", "--wait")
 	if found := search(l, l.Hosts, text[:2]); len(found) > 0 {
@@ -73,7 +73,7 @@ func TestAPackOverTheCapOnReadsGetsAWarmCopy(t *testing.T) {
 func TestAHostIsLostWhoseWarmCopiesAreDamaged(t *testing.T) {
 	l := startLab(t, testcluster.LabOptions{})
 	load := serve(t, l, settings(3, noWatch), 300)
-	l.Run("deploy", notes, release(t, "v2"), "--wait")
+	deployIntoPacks(l, release(t, "v2"))
 	awaitStatus(t, l, func(s fleet.Status) bool {
 		return s.WarmCopies != nil && s.WarmCopies.Covered == 1 && s.WarmCopies.Bytes > 0
 	})

@@ -41,6 +41,8 @@ type books struct {
 	stalledBytes atomic.Int64
 	// resumedAt was the log's first unsaved slot when a stalled commit last joined a backlog.
 	resumedAt atomic.Uint64
+	// overdue says that a will has brought a tail that is old enough to be packed.
+	overdue atomic.Bool
 	// lateLoads counts the ranges that were loaded only after a failure.
 	lateLoads atomic.Uint64
 	large     largeCommits

@@ -105,6 +105,10 @@ func (b *books) keepCarried(h *holding, granted lease.Record) bool {
 	}
 	h.tail, h.tailBytes, h.legacy = h.unpacked(), h.tailBytes+l.bytes, nil
 	b.tailBytes.Add(l.bytes)
+	// Otherwise rollouts that came sooner than checkpoints would keep a tail out of packs, and so from expiring, for ever.
+	if len(h.tail) > 0 && b.Calendar.Now().Sub(time.Unix(h.tail[0].At, 0)).Abs() >= b.PackAge {
+		b.overdue.Store(true)
+	}
 	h.become(serving)
 	return true
 }

@@ -67,6 +67,8 @@ func (c *checkpointer) run() {
 		case next > last && crowds: // Packing so often would only make packs smaller.
 			last = next
 			c.trimAside(func() error { return c.trim(false) })
+		case c.books.overdue.Swap(false):
+			c.shorten(false)
 		case c.clock.Now() >= sweepAt:
 			sweepAt = c.clock.Now() + laterSweeps*c.SweepGrace
 			c.trimAside(c.sweep)

@@ -27,6 +27,7 @@ func TestAnEmptiedNodeIsNotGivenUpWhileItMovesItsLeases(t *testing.T) {
 	quietScenario(t, 2, func(b *testbed) {
 		b.depth = 12
 		b.serveMany(1, "watch: 0s")
+		b.withoutWills()
 		b.paceLeases(1500 * time.Millisecond)
 		if took := b.rollOut(2 * time.Minute).Took(); took < 11*time.Second {
 			t.Errorf("the rollout has taken only %s", took)

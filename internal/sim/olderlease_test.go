@@ -372,6 +372,7 @@ func TestANewLeaderRefusesOlderLeasesOfANodeThatRecordedNoRevisions(t *testing.T
 		ctx, prefix := context.Background(), cluster.DataPrefix("id")
 		data := record.Store{Bucket: bucket.Within(b.objects, prefix), Clock: b.store}
 		b.serve(1, "")
+		b.withoutWills() // No node that makes one has ever left its revisions out.
 		first, copies := b.holders()[0], map[string][]byte{}
 		for _, l := range b.leases() {
 			key := prefix + lease.Key(l.Range)

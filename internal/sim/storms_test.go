@@ -171,6 +171,7 @@ func TestAnHeirLeavesItsLeasesToAGiverThatIsOnlySlow(t *testing.T) {
 	quietScenario(t, 2, func(b *testbed) {
 		b.depth = 10
 		b.serveMany(1, "watch: 0s")
+		b.withoutWills()
 		giver, swaps, usual := b.holders()[0], map[bool]int{}, b.Fate
 		b.Fate = func(m world.Message, random *rand.Rand) world.Fate {
 			fate := usual(m, random)

@@ -353,6 +353,10 @@ func TestWhatALostZoneCostsInMidRollout(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			withManyPacks(t, warm, func(c *crowd) {
 				zones, use := c.inZones(7, 7, 6), c.countStoreUse()
+				// The merges that follow a split would count as the loss's reads of packs.
+				for ranges := 0; ranges < len(c.leases()); c.Run(15 * time.Second) {
+					ranges = len(c.leases())
+				}
 				if warm {
 					c.awaitCovered()
 				}

@@ -68,16 +68,21 @@ func (b *testbed) willed() (n int) {
 	return n
 }
 
+// announceHost returns once the leader has seen that one host speaks a protocol.
+func (b *testbed) announceHost(protocol int) {
+	member := cluster.Member{Name: "h0", Addr: "h0", Host: "h0", Protocol: protocol}
+	if err := cluster.Announce(context.Background(), b.root(), cluster.HostsPrefix, member); err != nil {
+		b.t.Fatal(err)
+	}
+	b.Run(5 * time.Second)
+}
+
+// withoutWills has every later handoff write packs and swap leases.
+func (b *testbed) withoutWills() { b.announceHost(lease.WillProtocol - 1) }
+
 func TestNoWillIsMadeBesideAnOlderRole(t *testing.T) {
 	scenario(t, 2, func(b *testbed) {
 		b.serve(4, "")
-		announce := func(protocol int) {
-			member := cluster.Member{Name: "h1", Addr: "h1", Host: "h1", Protocol: protocol}
-			if err := cluster.Announce(context.Background(), b.root(), cluster.HostsPrefix, member); err != nil {
-				t.Fatal(err)
-			}
-			b.Run(5 * time.Second)
-		}
 		rollOut := func(program string) int {
 			b.deploy(program, fleet.Options{})
 			b.awaitDone("notes", 5*time.Second)
@@ -86,10 +91,10 @@ func TestNoWillIsMadeBesideAnOlderRole(t *testing.T) {
 		if willed := rollOut("good 2"); willed != 1<<b.depth {
 			t.Errorf("%d leases lag wills after a rollout", willed)
 		}
-		if announce(0); b.willed() > 0 || rollOut("good 3") > 0 {
+		if b.withoutWills(); b.willed() > 0 || rollOut("good 3") > 0 {
 			t.Error("leases lag wills beside an older host")
 		}
-		if announce(rpc.Protocol); rollOut("good 4") == 0 {
+		if b.announceHost(rpc.Protocol); rollOut("good 4") == 0 {
 			t.Error("no will was made once the host had been upgraded")
 		}
 	})

@@ -10,14 +10,14 @@
 //	read and copy packs  library, copier, sender; stock and workingSets say what belongs on the disk
 //	keep the store small checkpointer, compactor, sweeper, janitor
 //	keep the past        archivist, historian and eraser, over volumes
-//	hand ranges over     giver, feeder, heir, settler, receiver, granter
+//	hand ranges over     giver, feeder, heir, settler, receiver, granter, rewriter
 //	take or split them   taker, splitter
 //	deal with damage     damageWatch, inspector, repairer
 //	keep the floor       number
 //
 // # A range's data
 //
-// It is the lease's packs, then the holder's log entries of the lease's epoch from the lease's position
+// It is the packs of its lease, with any wills applied, then the holder's log entries of the lease's epoch from the lease's position
 // on. If a mark ends them, the heir's follow. A slot is deleted only after the trim mark has passed it.
 // By then each of its commits is in a pack that a lease names, or in a tail object that the node's
 // record names. A log is damaged if it ends before its trim mark, a checkpoint, its node's last report, or
@@ -38,6 +38,11 @@
 // each tail and swaps each lease, and does not exit before. If it is lost, its fencer does that, or
 // the heir once it has stopped, and grants the range to the heir alone. While a lease lags, the mark and the
 // heir's log are kept, and the heir does not pack, split or hand on the range.
+//
+// A giver of all its ranges makes a will instead, if the leader allows. The heir first carries the tails: it saves them in
+// its own log, under lease.CarriedSlot. The giver then swaps the will into its record, which only works while that is open.
+// The leases stay as they are, and their ETags with them. So a giver makes a will or packs, never both, and a fencer heeds the
+// will in the record that it froze. A grant starts the position after the carried slot. journal/wills.md has the invariants.
 //
 // # Failover
 //

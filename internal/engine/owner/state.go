@@ -10,7 +10,7 @@ package owner
 type rangeState uint8
 
 const (
-	// serving is a range whose lease names this node.
+	// serving is a range whose lease names this node, itself or through wills.
 	serving rangeState = iota
 	// inheriting is a range that a mark gives to this node, while its lease still names the giver. It is served once the mark is saved,
 	// but keeps its turn, so it is not packed, split or handed on.

@@ -1,0 +1,119 @@
+# A node that hands over all its ranges makes a will
+
+## The problem
+
+After [its mark](marks.md), a giver wrote a pack and swapped a lease for each range. At full size that was 8,409 packs and 8,446 swaps in [one rollout](where-the-time-goes.md). In the rollback, marks queued behind them,
+and the slowest 1% of requests waited 0.9 s. At 1,000 nodes it is 128,000 writes, which S3 takes in 37 s. Wider steps only bunch them up.
+
+## Options
+
+The first four were only studied or prototyped.
+
+| option | why not |
+| --- | --- |
+| Two processes share one log, a "seat" | No slot orders two writers. The old process's late tail object would replace its successor's, a late order to fence it would hit the successor, and epochs would no longer rise. It saves only a few writes more than a will. |
+| Pack and swap later, slowly | It keeps all 128,000 writes, and a rollback waits for them. |
+| One pack for all of a node's ranges | No one range could sweep or erase it, and the swaps stay. |
+| [A lease that names the old log](marks.md#the-rival-a-lease-that-names-the-old-log) | The swaps stay, and the next move pays for the packs. |
+| **The heir saves the tails in its own log, and the giver's record names the heir** | Chosen. |
+
+## The protocol
+
+Say A gives all its ranges to B.
+
+1. As before, A closes the ranges and saves a mark. B serves.
+2. B **carries** the inherited commits: one trim saves them as a tail object of its own log, under its epoch, in slot 0. That slot never has other commits.
+3. Told so, A swaps its **will** into its record: B, and each range with the epoch that ends.
+4. Told so, B may pack, split and hand on. A may retire.
+
+To **resolve** a lease is to read its holder's record, apply a will that has its range and epoch, and repeat. `lease.Read`, `Find`, `Leaves` and `All` do that. Sweeps and warm copies need only packs, and read the stored lease.
+B's next ordinary swap stores the lease as it resolves. B also rewrites one lease every 10 s that lags three wills, and at sixteen a giver uses packs.
+
+Packs remain for partial moves, previews, failovers, a node's second will, tails of over 32 MiB, and an heir that has not carried within 2 s or cannot load a range.
+
+| lost | what follows |
+| --- | --- |
+| A, before the mark | A failover. |
+| A, before the will | Its fencer, or B, completes the mark with packs. |
+| A, before it has told B | B reads the will after 2 s. |
+| B, before it has carried | A grants with packs. Then B is recovered. |
+| B, afterwards | A makes its will. B's log alone has the tail. |
+
+## The invariants, and their mutants
+
+A range is still its resolved lease's packs, plus one log. The simulation's tests find out each of these mutants.
+
+| | invariant | safeguards |
+| --- | --- | --- |
+| 1 | The carried tail is saved before the will, and every trim keeps it until it is packed. A keeps its log until the will. | a will that follows the heir's carrying; carrying in a fresh tail object; a carried tail that outlasts a trim; a mark that outlasts a trim |
+| 2 | A has no swap on its way at the mark, and makes a will or packs, never both. The lease's ETag no longer stops it. | a will or packs, never both |
+| 3 | A will goes only into an open record, and stays for good. | a will only in an open record; a will that outlasts its log |
+| 4 | A fencer heeds the will in the record that it froze. | heeding the will in the frozen record |
+| 5 | A grant sets position 1, so carried commits never count twice. | a grant that skips the carried slot |
+| 6 | B sheds only the commits that the position has passed. | shedding only what the position has passed |
+| 7 | B swaps nothing else until it has heard of the will or a grant, and its own grant has ended. | an heir that waits for its lease to pack, split or hand on; an heir whose own swap ends before its wait |
+| 8 | Resolving matches the epoch, raises the floor and resets the position. | the epoch in a will; the floor in a will; a will that resets the position |
+| 9 | A log that is ahead of its lease is kept. | keeping a log that is ahead of its lease |
+
+## The model, with lanes
+
+An explicit-state model has one range, three nodes, both paths, checkpoints, late swaps, and pauses or deaths at any step. Its prototype took an append and a fence for one step each, and held in 55 million states.
+
+With lanes, a write lands first and is heard of later. A mark may land before the write ahead of it. A record is frozen before the node is closed in its lanes, so batches and marks still land when trims and wills no longer can.
+
+| bounds | states | verdict |
+| --- | --- | --- |
+| one move, a fencer that stalls, large commits | 425,844 | holds |
+| two moves, fencers that do not stall, no large commit | 5,502,264 | holds |
+
+Each of the 17 rules of wills, taken away, gives a counterexample in one of the two. So do two rules of lanes: a mark is saved only with all before it, and a fencer closes the lanes before it reads.
+We expected one for a fencer that counts a mark beyond a gap, and there is none: the missing write was never acknowledged, and the heir never served.
+
+Two moves with both lanes and a stalling fencer were not run. The model also omits relays' own trimming, several ranges, sweeps, erasure, renumbering, damage, old versions and progress. Failovers by will are neither modelled nor built.
+
+## What the model could not show
+
+- **A tail's name.** Tails are streamed by index, under a range, epoch and position. A will puts commits before B's own under the same name, so nothing is streamed while B waits for one.
+- **A range that cannot be loaded** cannot pack, split or repair a tail. So B carries only what it has loaded.
+- **A tail that never ages.** Carrying is a trim, and so starts the count to the next checkpoint afresh. Frequent rollouts of a quiet fleet would have kept a deleted row out of packs, and so from expiring. A test of history showed it. B now packs an overdue tail at once.
+- **Purges.** A's abandoned uploads have the lease's next revision, which sweeps spare. So B's first erasure takes the lease past it.
+- **A resolved lease can be stale.** Its reader may have read the lease before A's last swap, and the record after the will. So B takes from it only the news, and keeps the lease that came with the mark.
+- **Sweeps.** Each new holder listed each range's packs and history after five minutes. A now passes its own time on, unless it leaves something to delete.
+- **A dead node's record matters.** If the store loses it, the leases that lag its will are damaged, once their holder is lost too.
+
+## Beside 0.5.0
+
+The leader allows wills once every listed host and gateway, and every live node of the fleet, speaks protocol 7. Otherwise it has nodes rewrite all lagging leases, and holds steps for that while a node is older.
+
+A record with a will has format 4, since older code would rewrite it without the will. For a fencer of 0.5.0, the leader freezes the lost node's record and rewrites its leases. The freeze must come first:
+a giver takes any conflict for the end of its handoff, and would trim its tail away.
+
+Such a fencer would also complete a mark with position 0, beside a carried tail. We considered a flag in the lease that says "slot 0 counts", but the same fencer would ignore that in B's log. So the batch of a mark that may lead to a will has format 4, and it refuses the log.
+That leaves OPS4 among the known issues.
+
+## Store requests, by cause
+
+In the simulation, for each node that is replaced, with lanes and a store of 20 ms: `go test ./internal/sim -v -run AsksLittle`.
+
+| cause | PUT | DELETE | GET or LIST |
+| --- | --- | --- | --- |
+| a new node's record and first slot | 2 | | |
+| naming its lanes | 1, or 2 if a relay must first open its lane | | 1, by the relay |
+| connections for the mark | | | 12, if the step was foreseen |
+| the mark's short cut | 1 to 4 | | |
+| carrying | 2 | 1 | |
+| the will | 1 | | |
+| the heir's look for damage | | | 1 |
+| closing the giver's log | 1 | 1 | 2 |
+| **in all, as counted** | **8 to 9** | **2** | **13 to 15** |
+
+The leader adds two PUTs for each step. A successor that waits reads its record every 2.5 s, like any node.
+
+| change | saves, for each node |
+| --- | --- |
+| wills | two PUTs for each range: 94 at full size. Warm copies have no new packs to fetch, and compactions none to merge. |
+| the sweep's time is passed on | two LISTs for each range, five minutes later |
+| both lanes are named in one swap | one PUT |
+| a log's slots and tail objects go in one request | one DELETE |
+
+Not built: a will and the closing of the log could share a swap, for one PUT, but the heir must be told between the two. Closing could delete by name, for two LISTs, but would miss appends that landed late.

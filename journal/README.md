@@ -41,7 +41,8 @@ when it was written. [The manual](../README.md#documentation) describes the prod
 | entry | in part replaced by |
 | --- | --- |
 | [One data type for logs, checkpoints and local files](patches-and-packs.md) |  |
-| [A handoff is one mark in the log](marks.md) |  |
+| [A handoff is one mark in the log](marks.md) | [wills](wills.md) |
+| [A node that hands over all its ranges makes a will](wills.md) |  |
 | [A lease never points into another node's log](leases-name-only-packs.md) |  |
 | [A checkpoint saves one object, and packs wait](tail-objects.md) |  |
 | [Lanes](lanes.md) | [lanes-follow-bytes](lanes-follow-bytes.md) |

@@ -139,13 +139,20 @@ func TestWorkFallsBackToNormalOnceTheStoresTroubleEnds(t *testing.T) {
 }
 
 func TestARolloutOnAShortStoreWritesEachPackOnce(t *testing.T) {
+	const withWills = "a limit, with wills"
 	for name, trouble := range map[string]func(*world.Queue){
 		"none":           func(*world.Queue) {},
 		"a limit":        func(q *world.Queue) { q.Ration(700, 200) },
+		withWills:        func(q *world.Queue) { q.Ration(700, 200) },
 		"a starved part": func(q *world.Queue) { q.Starve(4, 6*time.Millisecond) },
 	} {
 		t.Run(name, func(t *testing.T) {
 			withBusyFleet(t, func(f *busyFleet, usual storeWork) {
+				swaps := 0
+				if name != withWills {
+					swaps = busyRanges
+					f.withoutWills()
+				}
 				trouble(f.queue)
 				during := f.measure(func() {
 					f.deploy("good2", fleet.Options{})
@@ -155,7 +162,7 @@ func TestARolloutOnAShortStoreWritesEachPackOnce(t *testing.T) {
 					t.Error("that is too many calls, or users waited for them")
 				}
 				f.set(func() {
-					if len(f.swaps) != busyRanges {
+					if len(f.swaps) != swaps {
 						t.Errorf("%d swaps were begun for %d leases", len(f.swaps), busyRanges)
 					}
 				})

@@ -74,7 +74,7 @@ func (b *testbed) announceHost(protocol int) {
 	if err := cluster.Announce(context.Background(), b.root(), cluster.HostsPrefix, member); err != nil {
 		b.t.Fatal(err)
 	}
-	b.Run(5 * time.Second)
+	b.Run(3 * time.Second)
 }
 
 // withoutWills has every later handoff write packs and swap leases.

@@ -109,6 +109,21 @@ In the simulation, for each node that is replaced, with lanes and a store of 20 
 
 The leader adds two PUTs for each step. A successor that waits reads its record every 2.5 s, like any node.
 
+Real processes add two causes: each new node tries the store with three PUTs that must be rejected, and lists the keys of purged cells once. These are two runs of 20 nodes, on a shared machine:
+
+```sh
+sluice bench many-nodes --nodes 20 --hosts 4 --cells 3000 --rate 200 --settle 5s --warmup 10s --steps seed,rollout,rollback
+```
+
+| for each node | rollout | rollback |
+| --- | --- | --- |
+| requests above the steady rate | 34, 27 | 27, 27 |
+| the nodes' PUTs that land; that are rejected; their DELETEs | 8.2; 3; 2 | 8.2; 3; 2 |
+| packs and swaps of leases | 0 | 0 |
+
+So the target of 30 requests is about met, and that of 10 writes only without the rejected PUTs and the leader's. We kept those three: they are all that notices a store which stops heeding conditions while the roles run on.
+This has not been counted at full size.
+
 | change | saves, for each node |
 | --- | --- |
 | wills | two PUTs for each range: 94 at full size. Warm copies have no new packs to fetch, and compactions none to merge. |

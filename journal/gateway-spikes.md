@@ -20,11 +20,12 @@ The generator keeps at most 17,000 requests in flight, so "ten times" was in fac
 | --- | --- | --- | --- | --- |
 | a line in the process | one pool | 3 | 9% | 7% |
 | the kernel's queue, with handshakes that always give way | apart | 1 | 90% | 73% |
-| **the kernel's queue** | apart | 1 | 71% | 67% |
-| **the kernel's queue** | one pool | 1 | 45% | 34% |
+| the kernel's queue | apart | 1 | 71% | 67% |
+| the kernel's queue | one pool | 1 | 45% | 34% |
+| **that, and a stopped process counts as busy** | apart | 1 | 78% | 81% |
 
 The first script now has every request answered after the spike. In the other runs, failures ended 5 to 7 s after it, of which 5 s is the timeout of the spike's own requests.
-In one, the generator itself stood still, and they went on for at least 8 s. **Both targets are missed here:** 80% of the capacity, and normal within 5 s.
+In one, the generator itself stood still, and they went on for at least 8 s. **So the target of 5 s is missed here, and that of 80% is about met only for clients that are apart.**
 
 ## What was tried
 
@@ -39,6 +40,7 @@ against 130 µs for a request. At ten times the capacity, refusing everybody wou
 - The oldest are then refused, in at most an eighth of one thread's time, and the kernel's queue is cut to 256. The kernel ignores further clients, and TCP tries again. So whoever is accepted is among the newest, with no stack.
 - While goroutines wait for every core, handshakes then get a sixteenth of the time. At first that held without an overload too. It was taken out for fear of slowing the crowd of a lost zone, which was not measured.
   In a profile of the second row, handshakes still had 23%: under a quota, a second thread often looks idle.
+  So a sleep of 1 ms that takes 30 now counts as waiting work too. That left them 6% and 10% in two profiles. No test covers it.
 - The listener looks for idle connections at most once in 20 ms. That was not timed apart.
 
 **One pool does worst.** Go gives a free connection to the request that has waited longest. Once that wait reaches the timeout, each such request is cancelled on its connection, which closes it.
@@ -46,7 +48,7 @@ The gateway is then left with handshakes alone. Only refusing every excess dial 
 it would fail a balancer's TCP checks on all gateways at once.
 
 **Sockets.** With the second row's design, 12,000 sockets came at once, waited 10 s for each try, and rested for 1 s. They got in at 35 to 100 a second, and 11,128 were open when the run ended after 150 s.
-None of 40 requests a second failed meanwhile. In the study, a crowd of that size stopped at 4,051 to 5,336.
+None of 40 requests a second failed meanwhile. With the last design, all of 8,000 were in after 131 s, and again no request failed. In the study, a crowd of that size stopped at 4,051 to 5,336.
 
 Gateways [already shared session tickets](crowds-of-connections.md#the-gateways-changes). These clients resume no session.
 

@@ -17,6 +17,9 @@ const (
 	tick, waitingEach = time.Millisecond, 8
 	// While other work waits for the processor in an overload, handshakes rest for restFactor times what they have used, and longestRest at a time.
 	restFactor, longestRest = 15, 100 * time.Millisecond
+	// A process that has used up its quota of processor time is stopped now and then, and seems to have idle cores in between.
+	// So a tick that lasts for stoppedAfter counts as waiting work, for starvedFor.
+	stoppedAfter, starvedFor = 30 * time.Millisecond, time.Second
 	// Refusals rest too, for refusalRest times what refuseAtOnce of them have taken.
 	refusalRest, refuseAtOnce = 7, 32
 	// newest is how many connections are never refused.
@@ -58,8 +61,8 @@ type Listener struct {
 	accepts   uint
 	shortened bool
 	// paid is the handshakes' time that has been rested for, or forgiven.
-	paid        time.Duration
-	nextRefusal time.Time
+	paid                 time.Duration
+	nextRefusal, stopped time.Time
 }
 
 // New puts a door before a listener of TCP.
@@ -81,9 +84,8 @@ func (l *Listener) Accept() (net.Conn, error) {
 	if l.accepts++; l.accepts%waitingEach == 0 || l.shortened {
 		runtime.Gosched() // A connection counts as waiting only once its goroutine has run.
 	}
-	for rested := time.Now().Add(l.rest()); !l.closed.Load() && (time.Now().Before(rested) || l.load.Waiting() >= waitingEach*l.load.Cores); {
+	for rest := l.rest(); !l.closed.Load() && (rest > 0 || l.load.Waiting() >= waitingEach*l.load.Cores); rest -= l.pause() {
 		l.shed()
-		time.Sleep(tick)
 	}
 	for {
 		l.shed()
@@ -110,10 +112,21 @@ func (l *Listener) Close() error {
 // rest is how long the next handshake must give way to other work.
 func (l *Listener) rest() time.Duration {
 	owed := l.load.Spent() - l.paid
-	if l.paid += owed; !l.rule.isOverloaded(time.Now()) || !l.load.Saturated() {
+	if l.paid += owed; !l.rule.isOverloaded(time.Now()) || !l.load.Saturated() && time.Since(l.stopped) >= starvedFor {
 		return 0
 	}
 	return min(restFactor*owed/time.Duration(l.load.Cores), longestRest)
+}
+
+// pause sleeps for a tick, and returns how much of that other work could use.
+func (l *Listener) pause() time.Duration {
+	began := time.Now()
+	time.Sleep(tick)
+	if took := time.Since(began); took < stoppedAfter {
+		return took
+	}
+	l.stopped = time.Now()
+	return tick
 }
 
 // shed refuses some of the oldest connections, if the rule says so.

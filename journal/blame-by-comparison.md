@@ -39,10 +39,15 @@ Only the chosen ones were built, unless it says otherwise.
 They are now kept aside, and count if the route has not worked by the end of the node's youth.
 
 **The rehearsal had the same fault.** On real processes, an app that hangs for its first 5 s went live, but one that answers 500 for as long got `errors` after 1.3 s: its successor was cold, and its holder warm.
-Such requests are now rehearsed once more, after twice the old warm-up (`TestRequestsThatFailInAWarmUpAreRehearsedOnceMore`). A dry run knows of no warm-up, and still reports them.
+Such requests are now rehearsed once more, after twice the old warm-up (`TestRequestsThatFailInAWarmUpAreRehearsedOnceMore`).
+That app then got no verdict, but waited as `unfinished`, since sealed processes are cold too. A dry run knows of no warm-up, and still reports `errors`. That is what is left of HOLD4.
 
 **Costs.** A release that never starts gets no verdict while the old one does not start either, and its rollout waits. A dry run, a preview and a rollback have no control.
 Nodes of 0.5.0 report no warm-up, so the first release after them is judged as before. If one route's refusals are accepted, those of requests that have no route of their own are not judged.
+
+## No bad release was lost
+
+One run of the set `develop` (2 nodes on one host, 200 cells, 100 requests a second, on a machine under a load of about 200) stopped or held 24 of its 25 bad releases. `body-unclosed` passed, [as before](stored-samples.md#cost).
 
 ## What no fix can reach
 

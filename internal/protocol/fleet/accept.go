@@ -168,9 +168,10 @@ func (o Order) acceptPaths(f Fleet) (Fleet, error) {
 		}
 	}
 	accepted := c.AcceptingPaths(o.AcceptPaths)
-	if accepted.Unaccepted == c.Unaccepted {
+	switch accepted.Unaccepted {
+	case c.Unaccepted:
 		return f, nil
-	} else if accepted.Unaccepted == 0 {
+	case 0:
 		f.Progress = f.Progress.After(o.Seen.Release, Accepted{})
 	}
 	f.Progress.Rollout.Comparison, f.Accepted = &accepted, withAccepted(f.Accepted, &accepted)

@@ -89,8 +89,8 @@ If no other node has one of that route, nothing is left that could be compared. 
 
 ## What is next, in order
 
-1. **Save each sample's result** in the rollout's record or beside the index, so that a new leader goes on. Today it starts over, on the same list. `storedRuns` is the thing to save, with the findings.
-2. **Run a sample at its own time.** TypeScript's `Date` [now does](bug-ordinary-logins-hold-releases.md), where the present time fails. SQLite's clock has yet to get `sealed.Trial.Lag`.
+1. **Save each sample's result.** [That is built](rules-for-the-comparison.md), for each try that ends.
+2. **Run a sample at its own time.** That is built for TypeScript's `Date` and for SQLite.
 3. **Move `trio` to the supervisor.** It needs `sealed.Trial` and `Result` in `protocol`, the program's words from the old sealed process, a way to put questions, and a call by which a node supplies fresh samples.
    Then delete `round`, `shapes`, `doubts`, `bequest` and `sealed/turns`, and with protocol 6 also the controller's `evidence` and `try`.
 4. **`dev --replay`** can read what `rollout diff --save` writes: `sample.json` is a `samples.Example`. It has a client's request in full, but not yet a letter, a socket's message or other cells' answers.

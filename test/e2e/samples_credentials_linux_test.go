@@ -21,16 +21,47 @@ func (p pinning) deleteWithToken(life time.Duration) {
 	time.Sleep(time.Until(until))
 }
 
-func TestAnExpiredTokenLeavesAGoRouteUntestedUntilThatIsAccepted(t *testing.T) {
+func TestAGoRouteWhoseTokenHasExpiredIsNamedOrTriedWithALaterOne(t *testing.T) {
 	p := startPinning(t, 1, "")
 	p.deleteWithToken(31 * time.Second) // By then the sample is not fresh.
-	p.wantHeld("wipes", "DELETE /notes/{id} - unfinished", "untested")
-	p.wantHeld("v2", "DELETE /notes/{id} - unfinished", "untested")
-	p.Run("rollout", "accept", fleet)
-	p.Await(fleet, rig.Status.Ready)
-	p.Run("deploy", fleet, p.program("v3"), "--wait")
-	p.pin("bob", "hello")
+	p.Run("deploy", fleet, p.program("v2"), "--wait")
+	if said := p.Run("rollout", "status", fleet); !strings.Contains(said, "Not compared: DELETE /notes/{id}, since its credentials have expired") {
+		t.Errorf("the route is not named in:\n%s", said)
+	}
+	p.send(http.MethodPost, fmt.Sprint("/bob/notes?until=", time.Now().Add(time.Hour).UnixMilli()), "hello")
 	p.wantHeld("wipes", "DELETE /notes/{id} rows.notes.removed length")
+}
+
+func TestAChangeOfWordingIsNamedAndHoldsNothing(t *testing.T) {
+	t.Parallel()
+	testcluster.SkipIfShort(t)
+	reword := func(t *testing.T, before, after, bad string) {
+		p := pinning{Cluster: testcluster.Start(t, rig.Options{}), t: t}
+		p.apply(1, "")
+		p.Run("deploy", fleet, before, "--wait")
+		p.send(http.MethodGet, "/ada/about", "")
+		p.Run("deploy", fleet, after, "--wait")
+		if said := p.Run("rollout", "status", fleet); !strings.Contains(said, "since its wording has changed") {
+			p.t.Errorf("the route is not named in:\n%s", said)
+		}
+		p.send(http.MethodGet, "/ada/about", "")
+		p.wantProgramHeld(bad, "body.words missing")
+	}
+	t.Run("Go", func(t *testing.T) {
+		t.Parallel()
+		program := pinning{t: t}.program
+		reword(t, program("tulips"), program("daisies"), program("wipes"))
+	})
+	t.Run("TypeScript", func(t *testing.T) {
+		tsapp.Versions(t)
+		t.Parallel()
+		release := func(text string) string {
+			dir := tsapp.New(t)
+			tsapp.Write(dir, "src/index.ts", "export default { migrations: [], fetch: (_: Request, cell: any) => new Response(`"+text+"`) };")
+			return dir
+		}
+		reword(t, release("Tulips for ${cell.name}"), release("Daisies for ${cell.name}"), release("Roses for"))
+	})
 }
 
 func TestARouteThatNeedsASessionInMemoryIsNamedAndHoldsNothing(t *testing.T) {

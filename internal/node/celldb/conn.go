@@ -35,6 +35,9 @@ type conn struct {
 	system map[string]*sqlite3.Stmt
 	app    map[string]prepared
 
+	// timeWorker is from setClock, or nil.
+	timeWorker *sqlite3.Conn
+
 	session *Session
 	// times is the form of the cell in which the app runs.
 	times     timeForm
@@ -159,6 +162,7 @@ func (c *conn) close() {
 	if c.db != nil {
 		_ = c.db.Close()
 	}
+	_ = c.timeWorker.Close()         // Nil is as one that is closed.
 	defer func() { _ = recover() }() // A connection that has run out of memory may panic again.
 	// Close refuses while there are statements, unless a panic has wrecked the connection.
 	if c.raw.Close() == nil {

@@ -32,24 +32,33 @@ func (t *trio) confirm(ctx context.Context, s sample, all results, seen compare.
 	return all, seen
 }
 
-// runFresh runs a sample in fresh processes. They first get the route's last sample of another cell, so that a cache whose key lacks the cell still shows.
+// runFresh runs a sample in fresh processes.
 func (t *trio) runFresh(ctx context.Context, s sample, words compare.Words) (all results, seen compare.Observation, err error) {
 	ctx, end := context.WithCancel(ctx)
 	defer end()
-	fresh, err := t.twins(ctx)
+	fresh, err := t.twinsFor(ctx, s, words)
 	if err != nil {
 		return all, seen, err
+	}
+	return fresh.admitAndRun(ctx, s, words)
+}
+
+// twinsFor returns fresh processes that have run the route's last sample of another cell, so that a cache whose key lacks the cell still shows.
+func (t *trio) twinsFor(ctx context.Context, s sample, words compare.Words) (*trio, error) {
+	fresh, err := t.twins(ctx)
+	if err != nil {
+		return nil, err
 	}
 	if before := t.latestBeside(&s); before != nil {
 		if other, skip := t.round.service.load(ctx, *before, smallCellBytes); skip == "" {
 			fresh.answers = other.answers(t.round.service.Ask)
 			if _, _, err := fresh.admitAndRun(ctx, other, words); err != nil {
-				return all, seen, err
+				return nil, err
 			}
 		}
 	}
 	fresh.answers = t.answers
-	return fresh.admitAndRun(ctx, s, words)
+	return fresh, nil
 }
 
 // twins returns a trio of fresh processes that are ready for trials. They end with ctx.

@@ -77,7 +77,9 @@ func accounts(release string) func() App {
 			ctx, sum := r.Context(), 0
 			if r.Method == http.MethodPost {
 				Must(sluice.Tx(ctx).Exec(`INSERT INTO t VALUES (?)`, sluice.Cell(ctx)))
-				cache.Delete(sluice.Cell(ctx))
+				if release != "forgets to clear" {
+					cache.Delete(sluice.Cell(ctx))
+				}
 				return ""
 			}
 			Check(sluice.Tx(ctx).QueryRow(`SELECT count(*) FROM t WHERE n = ?`, sluice.Cell(ctx)).Scan(&sum))
@@ -86,7 +88,7 @@ func accounts(release string) func() App {
 			case strings.HasSuffix(r.URL.Path, "/other"):
 			case release == "in cents":
 				shown = sum * 100
-			case release == "caches by cell":
+			case release == "caches by cell", release == "forgets to clear":
 				shown, _ = cache.LoadOrStore(sluice.Cell(ctx), sum)
 			case release == "caches for all":
 				shown, _ = cache.LoadOrStore("", sum)
@@ -120,6 +122,25 @@ func TestADifferenceInACellThatTheSetHasMetIsConfirmedInFreshProcessesUnderItsOw
 				if found := await(th, order, ended); !slices.Equal(spots(found), want) || found.Findings.Doubts() != nil {
 					t.Errorf("round %d has found %q, and doubts %v", round, spots(found), found.Findings.Doubts())
 				}
+			}
+		})
+	}
+}
+
+func TestAReadIsRunBeforeAndAfterAWriteOfAnotherCell(t *testing.T) {
+	for release, want := range map[string][]string{
+		"caches by cell": nil, "forgets to clear": {"POST /: then GET /: stale"}, "in cents": {"GET /: body.balance: value"},
+	} {
+		t.Run(release, func(t *testing.T) {
+			th := NewTheatre(t, accounts("")(), keepingSamples)
+			th.Must(http.MethodPost, "ada", "/", "")
+			th.Must(http.MethodPost, "bob", "/", "")
+			th.Old.Comparison.Forget(func(string) bool { return true })
+			th.Must(http.MethodPost, "ada", "/", "")
+			th.Must(http.MethodGet, "bob", "/", "")
+			Eventually(t, "the requests are samples", func() bool { return len(th.Old.Comparison.SampledCells()) == 2 })
+			if found := await(th, supervised(th, accounts(""), accounts(release)), ended); !slices.Equal(spots(found), want) || found.Findings.Doubts() != nil {
+				t.Errorf("it has found %q, and doubts %v", spots(found), found.Findings.Doubts())
 			}
 		})
 	}

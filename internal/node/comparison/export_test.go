@@ -1,8 +1,14 @@
 package comparison
 
 import (
+	"context"
+	"time"
+
+	"sluice.dev/sluice/internal/base/bucket"
 	"sluice.dev/sluice/internal/node/sealed"
 	"sluice.dev/sluice/internal/protocol/compare"
+	stored "sluice.dev/sluice/internal/protocol/samples"
+	"sluice.dev/sluice/internal/testkit"
 )
 
 // OfferLostTimer gives a route a sample whose cell's state can no longer be read.
@@ -26,3 +32,12 @@ func (svc *Service) SampledCells() map[string]bool {
 
 // DropSamples drops all but those of doubts, as other cells' requests would.
 func (svc *Service) DropSamples() { svc.samples.drop(func(*sample) bool { return true }) }
+
+// AgeStored makes some stored samples older.
+func (svc *Service) AgeStored(index []stored.Stored, by time.Duration) {
+	for _, entry := range index {
+		s, _ := svc.fetch(context.Background(), *listed(entry))
+		data := testkit.Must(object{Trial: s.trial, Heard: s.heard, At: s.kept.Add(-by), Served: s.served, Wrote: s.wrote}.encode(entry.Place))
+		testkit.Must(svc.Store.Bucket.Put(context.Background(), stored.Prefix+entry.Object, data, bucket.Condition{}))
+	}
+}

@@ -11,6 +11,7 @@ import (
 	. "sluice.dev/sluice/internal/node/nodetest"
 	"sluice.dev/sluice/internal/node/sealed"
 	"sluice.dev/sluice/internal/protocol/compare"
+	"sluice.dev/sluice/internal/protocol/control"
 	"sluice.dev/sluice/internal/protocol/launch"
 	"sluice.dev/sluice/internal/protocol/link"
 )
@@ -77,4 +78,23 @@ func TestACellThatIsTooLargeToTryIsListedOnlyForANewMigration(t *testing.T) {
 	if onlyLeftOut.Note(gap.Route, compare.Observation{Skip: gap.Why}); onlyLeftOut.HasTried(gap.Route) {
 		t.Error("the cell that was left out counts as the migration's trial")
 	}
+}
+
+func TestAMigrationThatNoAnswerHasRoomForIsComparedByItsRows(t *testing.T) {
+	if testing.Short() {
+		t.Skip("writes megabytes, which starves the other tests under the race detector")
+	}
+	const ballast = `CREATE TABLE ballast AS WITH RECURSIVE n(i) AS (SELECT 1 UNION ALL SELECT i+1 FROM n LIMIT 50) SELECT printf('%.*c', 1 << 20, 'x') FROM n`
+	old := removing("1")
+	th := NewTheatre(t, old, keepingSamples, func(l *launch.Limits) { l.HandlerMillis = time.Hour.Milliseconds() })
+	th.Must(http.MethodPost, "ada", "/", "")
+	th.Old.Comparison.Forget(func(string) bool { return true })
+	next := old
+	next.Migrations = []string{old.Migrations[0], ballast}
+	found := await(th, lastMoments(th, old, next), ended)
+	if gap := (compare.Gap{Route: compare.MigrationsRoute, Why: compare.WayBackUntried}); spots(found) != nil || !slices.Contains(found.Findings.Gaps(), gap) {
+		t.Errorf("it has found %q, and has the gaps %v", spots(found), found.Findings.Gaps())
+	}
+	next.Migrations = []string{old.Migrations[0], ballast + `; DELETE FROM t`}
+	await(th, lastMoments(th, old, next), func(found *control.Comparison) bool { return found.Findings.Doubts() != nil || spots(found) != nil })
 }

@@ -18,7 +18,6 @@ import (
 	"sluice.dev/sluice/internal/protocol/compare"
 	"sluice.dev/sluice/internal/protocol/control"
 	"sluice.dev/sluice/internal/protocol/launch"
-	"sluice.dev/sluice/internal/testkit"
 )
 
 // asker asks the cell "team" in Admit and twice in its handler. Each answer has a number that no other has.
@@ -115,7 +114,8 @@ func TestEachRunPutsItsOwnDatedQuestionAsARehearsal(t *testing.T) {
 		"wrong":                       {[]string{"stock NOW"}, 1, true, 10 * compare.Repeats},
 		"two":                         {[]string{"stock NOW", "price NOW"}, 0, true, 10},
 		"two, and the wrong one last": {[]string{"price NOW", "stock NOW"}, 1, true, 10 * compare.Repeats},
-		"GATE12 two alike":            {[]string{"price 1 NOW" + strings.Repeat("x", 1e6), "price 2 NOW"}, 0, false, 32}, // The padding soon fills the transcript.
+		"two alike":                   {[]string{"price 1 NOW", "price 2 NOW"}, 0, true, 10},
+		"too much":                    {slices.Repeat([]string{"price NOW" + strings.Repeat("x", 1e6)}, 12), 0, false, 32}, // The padding soon fills the transcript.
 	} {
 		t.Run(name, func(t *testing.T) {
 			var asked [2]atomic.Int64
@@ -137,7 +137,6 @@ func TestEachRunPutsItsOwnDatedQuestionAsARehearsal(t *testing.T) {
 				if want := (compare.Gap{Route: "POST /", Why: compare.AsksTooMuch}); !slices.Contains(found.Findings.Gaps(), want) {
 					t.Errorf("no gap says that %s", want.Why)
 				}
-				testkit.KnownIssue(t, !found.Findings.HasTried("POST /"), "the gaps are %v", found.Findings.Gaps())
 			}
 		})
 	}

@@ -5,13 +5,14 @@ import (
 	"slices"
 	"time"
 
+	"sluice.dev/sluice/internal/node/request"
 	"sluice.dev/sluice/internal/node/sealed"
 	"sluice.dev/sluice/internal/protocol/compare"
 	"sluice.dev/sluice/internal/protocol/control"
 )
 
 // A sample counts only if the old release does what it did when the event was real. If it does not, the sample is run at its own time,
-// and then in fresh processes. A write that still shows nothing leaves its route untested, unless no other call of the route would do better.
+// with a later request's credentials, and in fresh processes. A write that still shows nothing leaves its route untested, unless no other call of the route would do better.
 
 // A sample is fresh if its event was within freshTime of the round's order.
 const freshTime = 30 * time.Second
@@ -38,11 +39,18 @@ func (p *replay) run(ctx context.Context) (results, compare.Observation, error) 
 
 // repeat takes a sample's first runs, and returns those that are to count. A difference that shows at the present time stands.
 func (p *replay) repeat(ctx context.Context, all results, seen compare.Observation) (_ results, _ compare.Observation, err error) {
-	s, lags := p.sample, !slices.ContainsFunc(all[:], func(r sealed.Result) bool { return !r.Lags })
+	s := p.sample
 	// A token may have expired since.
-	if lags && s.isUnrepeated(all, seen) {
+	if all.canLag() && s.isUnrepeated(all, seen) {
 		p.ownTime = true
 		if all, seen, err = p.run(ctx); err != nil {
+			return all, seen, err
+		}
+	}
+	turnedAway := request.IsClients(s.trial.Request) && all[0].Ending != s.served && turnsAway(all[0].Ending)
+	// Safeguard: an expired token is replaced by a later request's.
+	if turnedAway && s.isUnrepeated(all, seen) {
+		if all, seen, err = p.borrow(ctx, all, seen); err != nil {
 			return all, seen, err
 		}
 	}
@@ -50,17 +58,20 @@ func (p *replay) repeat(ctx context.Context, all results, seen compare.Observati
 		return all, seen, nil
 	}
 	route := s.trial.Route
-	untested := compare.Observation{Skip: compare.Untested}
+	unrun := compare.Observation{Skip: compare.Untested}
+	if turnedAway {
+		unrun.Skip = compare.Expired
+	}
 	// Safeguard: a stale cache is no reason to leave a write uncompared.
 	if all[0].Met {
 		// Fresh processes are dear, so a route gets them only until one of its writes has counted, and only once for samples that are not fresh.
 		if s.outdated || p.round.hasCountedWrite(route) || p.refreshed[route] && !p.round.isFresh(s) {
-			return all, untested, nil
+			return all, unrun, nil
 		}
 		p.refreshed[route] = true
 		runs, fresh, err := p.runFresh(ctx, *s, p.words)
 		if err != nil || fresh.Skip.SaysNothing() {
-			return all, untested, context.Cause(ctx)
+			return all, unrun, context.Cause(ctx)
 		}
 		if !s.isUnrepeated(runs, fresh) {
 			p.inTwins = true
@@ -71,14 +82,39 @@ func (p *replay) repeat(ctx context.Context, all results, seen compare.Observati
 	if p.round.isFresh(s) && all[0].Ending != compare.Fails {
 		return all, compare.Observation{Skip: compare.Unrepeatable}, nil
 	}
-	return all, untested, nil
+	return all, unrun, nil
+}
+
+// borrow runs the sample with a later request's credentials. It keeps those if the old release then repeats the event, and otherwise returns what it got.
+func (p *replay) borrow(ctx context.Context, all results, seen compare.Observation) (results, compare.Observation, error) {
+	lender := p.round.service.samples.lenderFor(p.sample)
+	if lender == nil {
+		return all, seen, nil
+	}
+	s := p.sample.withCredentialsOf(lender)
+	s.trial.Lag = 0
+	admitted, err := p.trio.run(ctx, s.admission(admitRoute), [3]sealed.Caller{})
+	if err != nil {
+		return all, seen, err
+	}
+	callers, words := admitted.callers(&s), p.trio.words.of(ctx, s.trial)
+	runs, lent, err := p.runWithTasks(ctx, s, callers, words)
+	if err != nil || !lent.Compared || runs[0].Ending != s.served || s.wrote && runs[0].Wrote == nil {
+		return all, seen, err
+	}
+	*p.sample, p.callers, p.words, p.ownTime = s, callers, words, false
+	return runs, lent, nil
+}
+
+// canLag reports whether all three processes can set SQLite's clock back, and agree on their app's.
+func (r results) canLag() bool {
+	return !slices.ContainsFunc(r[:], func(one sealed.Result) bool { return !one.SQLLags || one.Lags != r[0].Lags })
 }
 
 // isUnrepeated reports whether some runs have shown nothing of an event, since the old release no longer does what it did when that was real.
-// A release that works where the old one has ceased to is a repair.
 func (s *sample) isUnrepeated(all results, seen compare.Observation) bool {
-	old, repairs := all[0], all[0].Ending == compare.Fails && all[1].Ending.Works()
-	if s.served == "" || !s.served.Works() || repairs || seen.Skip.SaysNothing() || seen.Skip == compare.NeedsNetwork || len(seen.Differing()) > 0 {
+	old := all[0]
+	if s.served == "" || !s.served.Works() || seen.Skip.SaysNothing() || seen.Skip == compare.NeedsNetwork || len(seen.Differing()) > 0 {
 		return false
 	}
 	// Safeguard: a write that now does nothing is no trial.

@@ -1,15 +1,21 @@
 package comparison_test
 
 import (
+	"fmt"
+	"math"
 	"net/http"
 	"slices"
+	"strings"
 	"sync"
+	"sync/atomic"
 	"testing"
+	"time"
 
 	"sluice.dev/sluice"
 	"sluice.dev/sluice/internal/base/bucket"
 	. "sluice.dev/sluice/internal/node/nodetest"
 	"sluice.dev/sluice/internal/protocol/compare"
+	"sluice.dev/sluice/internal/protocol/link"
 	"sluice.dev/sluice/internal/protocol/samples"
 )
 
@@ -69,6 +75,64 @@ func TestAFreshWriteThatTheOldReleaseDoesNotRepeatIsNamedUnlessAStaleCacheExplai
 				t.Errorf("it owes %q, has found %q, and has the gaps %v", found.Owed, spots(found), found.Findings.Gaps())
 			}
 		})
+	}
+}
+
+func TestAStoredWriteWhoseTokenHasExpiredRunsAtItsOwnTimeOrWithALaterToken(t *testing.T) {
+	var epoch atomic.Int64
+	token := func(cell string) string { return fmt.Sprint(cell, epoch.Load()) }
+	inGo := func(r *http.Request) bool { return r.Header.Get("Token") == token(sluice.Cell(r.Context())) }
+	// This token has expired a minute ago, once the sample is an hour old.
+	var until atomic.Int64
+	inSQL := func(r *http.Request) (valid bool) {
+		Check(sluice.Tx(r.Context()).QueryRow(`SELECT unixepoch('subsec') * 1000 < ?`, until.Load()).Scan(&valid))
+		return valid
+	}
+	for name, c := range map[string]struct {
+		allows   func(*http.Request) bool
+		later    bool
+		compared bool
+	}{
+		"SQL checks it":               {inSQL, false, true},
+		"Go checks it":                {inGo, true, true},
+		"Go checks it, and none came": {inGo, false, false},
+	} {
+		for _, condition := range []string{`n = ?`, `? NOT NULL`} {
+			t.Run(name+", "+condition, func(t *testing.T) {
+				store, old := bucket.NewMemory(), guarded(`n = ?`, c.allows)
+				send := func(th *Theatre, method, cell string) {
+					if got := th.Do(&link.Request{Cell: cell, Method: method, URI: "/" + cell + "/?a", Header: http.Header{"Token": {token(cell)}}}); !strings.HasPrefix(got, "200") {
+						t.Fatal(got)
+					}
+				}
+				until.Store(math.MaxInt64)
+				first := storingIn(t, store, old)
+				send(first, http.MethodPost, "ada")
+				send(first, http.MethodDelete, "ada")
+				index := storeAll(first, 2)
+				th := storingIn(t, store, old)
+				th.Old.Comparison.AgeStored(index, time.Hour)
+				until.Store(time.Now().Add(-time.Minute).UnixMilli())
+				if epoch.Add(1); c.later {
+					send(th, http.MethodPost, "bob")
+					Eventually(t, "the request is a sample", func() bool { return th.Old.Comparison.SampledCells()["bob"] })
+				}
+				order := lastMoments(th, old, guarded(condition, c.allows))
+				order.Stored = index
+				found := await(th, order, ended)
+				var gaps []compare.Gap
+				if !c.compared {
+					gaps = []compare.Gap{{Route: "DELETE /", Why: compare.Expired}}
+				}
+				if differs := c.compared && condition != `n = ?`; (spots(found) != nil) != differs || !slices.Equal(found.Findings.Gaps(), gaps) || found.Findings.IsUntested("DELETE /") || len(found.Owed) > 0 {
+					t.Errorf("it owes %q, has found %q, and has the gaps %v", found.Owed, spots(found), found.Findings.Gaps())
+				}
+				th.Old.Comparison.Forget(func(cell string) bool { return cell == "ada" })
+				if shown := th.Old.Comparison.Examples(samples.Wanted{Differences: found.Findings.Differences()}); shown != nil {
+					t.Errorf("after a purge, it shows %+v", shown)
+				}
+			})
+		}
 	}
 }
 

@@ -50,6 +50,8 @@ type sample struct {
 	wrote bool
 	// heard has the answers that other cells gave to the real event.
 	heard []kernel.Heard
+	// lent names the cells that a request was of before it was sent in another's name.
+	lent []string
 	// stored is set if it is in the store. It then has no image, and no trial until it is fetched.
 	stored *stored.Stored
 	// inherited says that it has no image, since another node has served it or there was no room. kept is when a node first kept it.
@@ -69,6 +71,9 @@ func (s *sample) cells() []string {
 		if cell != "" && !slices.Contains(cells, cell) {
 			cells = append(cells, cell)
 		}
+	}
+	for _, cell := range s.lent {
+		add(cell)
 	}
 	for _, h := range s.heard {
 		add(h.Cell)

@@ -1,6 +1,7 @@
 package comparison
 
 import (
+	"cmp"
 	"context"
 	"net/http"
 	"slices"
@@ -67,12 +68,15 @@ func (t *trio) run(ctx context.Context, trial sealed.Trial, callers [3]sealed.Ca
 }
 
 // settle counts what observe sees, and repeats that for as long as a difference is in doubt. It returns the first run's Skip.
-func (t *trio) settle(kept *sample, route string, served compare.Ending, observe func() (compare.Observation, error)) (compare.Skip, error) {
+// seeded, if set, says which of the differences that then look certain are none.
+func (t *trio) settle(
+	kept *sample, route string, served compare.Ending, observe func() (compare.Observation, error), seeded func([]compare.Spot) ([]compare.Spot, error),
+) (compare.Skip, error) {
 	first, err := observe()
 	if err != nil {
 		return compare.NoTime, err
 	}
-	known, doubts, streaks := t.round.known, &t.round.service.doubts, compare.Streaks{}
+	known, doubts, streaks := t.round.known, &t.round.service.doubts, new(compare.Streaks)
 	first = streaks.Mark(first)
 	d := doubt{sample: kept, route: route, first: first, spots: known.Note(route, first)}
 	// Safeguard: a doubt outlasts its round.
@@ -90,15 +94,20 @@ func (t *trio) settle(kept *sample, route string, served compare.Ending, observe
 		if !first.Skip.SaysNothing() && served.Refuses() {
 			found.Findings.Add(compare.Findings{route: {Refused: 1}})
 		}
-		if !first.Skip.SaysNothing() && kept.wrote {
+		if !first.Skip.SaysNothing() && first.Skip != compare.Expired && kept.wrote {
 			found.Findings.Add(compare.Findings{route: {Writes: 1}})
 		}
 	})
-	if len(d.spots) > 0 {
-		d.example, d.shown = t.example(), first.Differing()
-	}
-	for run := 1; len(d.spots) > 0 && run < compare.MostRuns; run++ {
+	raise := func() {
+		if d.example == nil {
+			d.example, d.shown = t.example(), first.Suspects()
+		}
 		doubts.raise(d)
+	}
+	for run := 1; (len(d.spots) > 0 || streaks.MayProve(known, route)) && run < compare.MostRuns; run++ {
+		if len(d.spots) > 0 {
+			raise()
+		}
 		seen, err := observe()
 		if err != nil {
 			return first.Skip, err
@@ -106,6 +115,17 @@ func (t *trio) settle(kept *sample, route string, served compare.Ending, observe
 		seen = streaks.Mark(seen)
 		t.round.with(func(found *control.Comparison) { found.Findings.NoteRepeat(route, d.first, seen, d.spots) })
 		d.spots = known.NoteRepeat(route, d.first, seen, d.spots)
+	}
+	if d.spots = known.ToVet(route, first.Suspects()); len(d.spots) > 0 {
+		raise()
+		var explained []compare.Spot
+		if seeded != nil {
+			if explained, err = seeded(d.spots); err != nil {
+				return first.Skip, err
+			}
+		}
+		known.NoteVetted(route, d.spots, explained)
+		t.round.with(func(found *control.Comparison) { found.Findings.NoteVetted(route, d.spots, explained) })
 	}
 	if !first.Skip.SaysNothing() || first.Skip == compare.NoSample {
 		doubts.conclude(kept, route, known)
@@ -125,14 +145,14 @@ func (t *trio) compare(ctx context.Context, kept *sample) (cellBytes int, skip c
 	case unfetched != "":
 		skip, err = t.settle(kept, kept.shownRoute(), kept.served, func() (compare.Observation, error) {
 			return compare.Observation{Skip: unfetched}, context.Cause(ctx)
-		})
+		}, nil)
 	case s.trial.Task == sealed.Admit:
 		_, skip, err = t.compareAdmit(ctx, kept.shownRoute(), kept, &s, kept.served)
 	default:
 		cellBytes, skip, err = t.compareEvent(ctx, kept, s)
 	}
 	if err == nil && (!skip.SaysNothing() || skip == compare.Untested || skip == compare.AsksTooMuch) {
-		t.round.noteStored(kept, !skip.SaysNothing())
+		t.round.noteStored(kept, !skip.SaysNothing() && skip != compare.Expired)
 	}
 	return cellBytes, skip, err
 }
@@ -148,9 +168,11 @@ func (t *trio) compareEvent(ctx context.Context, kept *sample, s sample) (cellBy
 	}
 	s, skip := t.round.service.load(ctx, s, t.round.maxCellBytes(kept))
 	s.trial.Route = route
-	reads, words := t.round.service.samples.reads(s.trial.Cell, sequelReads), t.words.of(ctx, s.trial)
+	reads := t.round.service.samples.reads(s.trial.Cell, sequelReads)
 	var last results
-	shown, replay := map[compare.Spot]bool{}, replay{trio: t, sample: &s, callers: callers, words: words}
+	var around []sample
+	shown, replay := map[compare.Spot]bool{}, replay{trio: t, sample: &s, callers: callers, words: t.words.of(ctx, s.trial)}
+	t.sample = &s // It may come to borrow credentials.
 	defer t.noteLatest(kept)
 	skipped, err := t.settle(kept, route, s.served, func() (compare.Observation, error) {
 		if skip != "" {
@@ -173,23 +195,35 @@ func (t *trio) compareEvent(ctx context.Context, kept *sample, s sample) (cellBy
 			if all, seen, err = replay.repeat(ctx, all, seen); err != nil {
 				return seen, err
 			}
+			if around, err = replay.planSequence(ctx, all, seen); err != nil {
+				return seen, err
+			}
 		}
 		last = all
-		t.observed, seen = t.confirm(ctx, s, all, seen, shown, words)
-		t.survey(&s, all, words)
+		t.observed, seen = t.confirm(ctx, s, all, seen, shown, replay.words)
+		t.survey(&s, all, replay.words)
+		if all[1].Omitted {
+			seen.Skip = cmp.Or(seen.Skip, compare.WayBackUntried)
+			return seen, nil
+		}
 		if s.trial.Task == sealed.Migrate && all[1].Migrated == nil && all[1].Ending == compare.Succeeds {
 			return compare.Observation{}, nil
 		}
 		back, err := t.wayBack(ctx, s.trial, t.sequels(s.trial, all, reads), all)
-		return seen.With(back), err
-	})
+		if err != nil || around == nil {
+			return seen.With(back), err
+		}
+		stale, err := replay.compareSequence(ctx, around, shown)
+		if stale.Differing() == nil {
+			around = nil
+		}
+		return seen.With(back).With(stale), err
+	}, func(spots []compare.Spot) ([]compare.Spot, error) { return replay.seeded(ctx, spots) })
 	if s.wrote && (skipped == compare.Untested || skipped == compare.Unrepeatable || last[1].Ending != "" && last[1].Ending != s.served && !last[1].ReachedOut) {
 		t.round.service.samples.mark(kept, func(s *slot) { s.spent = true })
 	}
 	switch {
 	case err != nil:
-	case skipped == "", skipped == compare.SumsVary:
-		err = t.examineNoise(ctx, s, callers, words, last.runs(s.served))
 	case skipped == compare.Untested, s.stored != nil: // The controller sees to those.
 	// No other try would show more of a sample that has gone, or that is beyond the limits of a trial under the old release.
 	case skipped == compare.NoSample, last[0].Skip == compare.AsksTooMuch, s.image.Info.Bytes > smallCellBytes && !s.sort.migratesLarge():
@@ -199,28 +233,13 @@ func (t *trio) compareEvent(ctx context.Context, kept *sample, s sample) (cellBy
 	return len(s.trial.File), skipped, err
 }
 
-// examineNoise repeats a sample that was noisy where another has always differed, to see whether each process keeps to a value of its own there.
-func (t *trio) examineNoise(ctx context.Context, s sample, callers [3]sealed.Caller, words compare.Words, first compare.Runs) error {
-	spots := first.NoisyAt(t.round.known.InQuestion(s.trial.Route), words)
-	for run := 1; run < compare.Repeats && len(spots) > 0; run++ {
-		later, _, err := t.runWithTasks(ctx, s, callers, words)
-		if err != nil {
-			return err
-		}
-		spots = first.StillAt(spots, later.runs(s.served), words)
-	}
-	t.round.known.NoteFixed(s.trial.Route, spots)
-	t.round.with(func(found *control.Comparison) { found.Findings.NoteFixed(s.trial.Route, spots) })
-	return nil
-}
-
 func (t *trio) runWithTasks(ctx context.Context, s sample, callers [3]sealed.Caller, words compare.Words) (all results, seen compare.Observation, err error) {
 	began := time.Now()
 	t.ranEvent = t.ranEvent || s.trial.Task != sealed.Migrate
 	if all, err = t.run(ctx, s.trial, callers); err != nil {
 		return all, seen, err
 	}
-	seen = all.runs(s.served).Compare(words)
+	seen = all.runs(s.served).CompareButWording(words, t.usage(ctx))
 	seen.Skip = t.explain(&s, seen.Skip, all[1].Ending, time.Since(began))
 	if tasks := all[0].Tasks; tasks == 0 || all[1].Tasks != tasks || all[2].Tasks != tasks {
 		return all, seen, nil
@@ -271,7 +290,7 @@ func (t *trio) compareAdmit(ctx context.Context, route string, kept, s *sample, 
 		seen := all.runs(served).Compare(words)
 		seen.Skip = t.explain(s, seen.Skip, all[1].Ending, 0)
 		return seen, err
-	})
+	}, nil)
 	return all.callers(s), skip, err
 }
 
@@ -297,7 +316,7 @@ func (t *trio) survey(s *sample, all results, words compare.Words) {
 			t.round.noteSkip(migrationsRoute, compare.CellLeftOut)
 		}
 	}
-	if s.stored != nil { // No migration or timer will meet its state.
+	if s.stored != nil || s.lent != nil { // No migration or timer will meet its state.
 		return
 	}
 	made := migrationOf(*s)

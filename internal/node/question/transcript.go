@@ -6,6 +6,7 @@ import (
 	"errors"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"unicode"
 )
 
@@ -41,6 +42,8 @@ func plainWords(text []byte) [][]byte {
 // Transcript gives each run of a trial the answer that the first has had. It is safe for concurrent use.
 type Transcript struct {
 	source Source
+	// Reworded is for its user to note that the app has worded a question anew.
+	Reworded atomic.Bool
 
 	mu  sync.Mutex
 	had []Exchange

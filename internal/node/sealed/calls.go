@@ -61,9 +61,11 @@ type Trial struct {
 	Columns celldb.Columns
 	// Condense says that the holder can compare a large write by its digests, and takes compare.CellTooLarge for one that no answer has room for.
 	Condense bool
+	// MayOmit says that the holder takes a Result that is Omitted.
+	MayOmit bool
 	// Patience is how long the app may take, unless its own limit is less.
 	Patience time.Duration
-	// Lag is how far the app's clock is set back, if its runtime can do that.
+	// Lag is how far SQLite's clock is set back, and the app's if its runtime can do that.
 	Lag time.Duration
 
 	Request *link.Request
@@ -72,6 +74,8 @@ type Trial struct {
 	Letter  []byte
 	// Answers are those that the app may ask for.
 	Answers []question.Exchange
+	// Desk, if set, names where the run waits for the answer to any other question.
+	Desk string
 }
 
 // Caller is what a request takes with it from App.Admit.
@@ -87,15 +91,19 @@ type Result struct {
 	Caller Caller
 	// Primed counts the reads that App.Admit has dealt with while the process had the network.
 	Primed int
-	// Met says that the process had run an event of the cell before, so that the app may remember something of it.
+	// Met says that the process had run an event of the cell before, or of the caller, so that the app may remember something of those.
 	Met bool
 	// Lags says that the app's runtime has set its clock back by the trial's Lag.
 	Lags bool
+	// SQLLags says so of SQLite, and CanWait that the process knows Trial.Desk. Neither is set by a program of 0.5.0.
+	SQLLags, CanWait bool
 	// Columns are those that the outcome is in, and Migrations is how many the release has.
 	Columns    celldb.Columns
 	Migrations int
 	// Migrated is what the migrations wrote, and Wrote what the event did.
 	Migrated, Wrote engine.Tail
+	// Omitted says that Migrated is left out, since no answer has room for it.
+	Omitted bool
 	// Waiting names the cell's first timer of each kind.
 	Waiting []string
 	// Answered counts those of the trial's Answers that the run has used.
@@ -166,7 +174,7 @@ func (p Process) Prime(ctx context.Context, read *link.Request) error {
 
 // Try runs a trial. The first takes the network from the process for good.
 func (p Process) Try(ctx context.Context, t Trial) (Result, error) {
-	t.Condense = true
+	t.Condense, t.MayOmit = true, true
 	result, said, err := ask[Result](ctx, p, tryPath, t)
 	result.ReachedOut, result.Restless = result.ReachedOut || said.ReachedOut > 0, said.Unasked > 0
 	return result, err

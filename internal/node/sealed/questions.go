@@ -54,21 +54,32 @@ func (p Process) TryAnswering(ctx context.Context, t Trial, answers *question.Tr
 		if err != nil || len(result.Questions) == 0 {
 			return result, err
 		}
+		rewords := fresh < len(t.Answers) && result.Answered <= used // This run has asked for none of them.
+		if result.CanWait && (rewords || answers.Reworded.Load()) {
+			answers.Reworded.Store(true)
+			return p.tryWaiting(ctx, t, answers)
+		}
 		for _, q := range result.Questions {
 			answers.NoteAsked(q)
 		}
-		if fresh < len(t.Answers) && result.Answered <= used { // This run has asked for none of them.
+		if rewords {
 			answers.MarkVarying(fresh)
 			fresh = len(t.Answers)
 			continue
 		}
 		fresh, used = len(t.Answers), result.Answered
 		for _, q := range result.Questions {
-			if _, err := answers.Put(ctx, q); errors.Is(err, question.ErrTranscriptFull) {
-				return Result{Outcome: compare.Outcome{Skip: compare.AsksTooMuch}}, nil
-			} else if err != nil {
-				return Result{Outcome: compare.Outcome{Skip: compare.CellUnread}}, context.Cause(ctx)
+			if _, err := answers.Put(ctx, q); err != nil {
+				return unanswered(err), context.Cause(ctx)
 			}
 		}
 	}
+}
+
+// unanswered is the result of a trial whose question could not be put.
+func unanswered(err error) Result {
+	if errors.Is(err, question.ErrTranscriptFull) {
+		return Result{Outcome: compare.Outcome{Skip: compare.AsksTooMuch}}
+	}
+	return Result{Outcome: compare.Outcome{Skip: compare.CellUnread}}
 }

@@ -31,6 +31,7 @@ type server struct {
 	copies  *kernel.Copies
 	memory  *sched.Budget
 	turns   *turns
+	desks   desks
 	// trying is held during a trial, and closed says that the network is gone.
 	trying sync.Mutex
 	closed atomic.Bool
@@ -38,8 +39,8 @@ type server struct {
 	last   *run
 	trail  trail
 	primed int
-	// met has the cells of which an event has run.
-	met map[string]bool
+	// met has the cells of which an event has run, and callers those for whom one has.
+	met, callers map[string]bool
 }
 
 // Serve runs trials until ctx ends. It reads only Limits of config.
@@ -51,7 +52,7 @@ func Serve(ctx context.Context, runtime app.Runtime, config launch.Config, liste
 	defer program.Pool.Close()
 	// The three processes of a set must look alike to their app.
 	program.Name, program.Stamp = "sealed", func() reply.Stamp { return reply.Stamp{} }
-	s := &server{program: program, copies: kernel.NewCopies(config.Limits), memory: sched.NewBudget(config.Limits), turns: newTurns(), met: map[string]bool{}}
+	s := &server{program: program, copies: kernel.NewCopies(config.Limits), memory: sched.NewBudget(config.Limits), turns: newTurns(), met: map[string]bool{}, callers: map[string]bool{}}
 
 	calls := &http.Server{Handler: s.routes()}
 	defer context.AfterFunc(ctx, func() { _ = calls.Close() })()
@@ -70,6 +71,8 @@ func (s *server) routes() *http.ServeMux {
 	handle(mux, primePath, s.prime)
 	handle(mux, tryPath, s.try)
 	handle(mux, leftoversPath, s.leftovers)
+	handle(mux, questionPath, s.desks.nextQuestion)
+	handle(mux, wordsPath, s.countWords)
 	handle(mux, weighPath, s.weigh)
 	return mux
 }
@@ -139,10 +142,11 @@ func (s *server) try(ctx context.Context, t Trial) (result Result, _ error) {
 		defer stop()
 		s.trail.follow(ctx, t.Route, func(ctx context.Context) { result = s.perform(ctx, t) })
 		if t.Task != Migrate && t.Task != Admit {
-			result.Met, s.met[t.Cell] = s.met[t.Cell], true
+			result.Met = s.met[t.Cell] || s.callers[t.Caller.Name]
+			s.met[t.Cell], s.callers[t.Caller.Name] = true, t.Caller.Name != ""
 		}
 	}
-	result.Lags = lag.taken.Load()
+	result.Lags, result.SQLLags, result.CanWait = lag.taken.Load(), true, true
 	result.Calls, result.ReachedOut, result.Primed = calls.end(), result.ReachedOut || calls.withheld.Load(), s.primed
 	return result, nil
 }

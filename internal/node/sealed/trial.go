@@ -37,10 +37,11 @@ type run struct {
 
 func (s *server) perform(ctx context.Context, t Trial) (result Result) {
 	t.Patience = min(t.Patience, s.program.HandlerTime())
+	s.program.Pool.SetLag(t.Lag)
 	r := &run{Trial: t, cell: &cell{ctx: ctx, name: t.Cell, age: t.Age, file: t.File}, held: s.memory.Reserve()}
 	defer r.held.Release()
 	open := new(openQuestions)
-	answers := question.NewTranscript(t.Answers, open.note)
+	answers := question.NewTranscript(t.Answers, s.desks.sourceFor(ctx, t, open))
 	r.Set = features.NewForCopy(r.cell, answers)
 	r.kernel = s.copies.Open(ctx, s.program, r, r.cell)
 	defer r.kernel.Close()
@@ -112,6 +113,10 @@ func (r *run) onCell(result *Result) (err error) {
 			return err
 		}
 		wrote = result.Wrote
+	}
+	// The first run's migrations are applied to the sample, and so must travel.
+	if r.MayOmit && r.Columns != nil && result.Migrated.Bytes()+result.Wrote.Bytes() > maxWrittenBytes && result.Wrote.Bytes() <= maxWrittenBytes {
+		result.Migrated, result.Omitted = nil, true
 	}
 	if r.Condense && result.Migrated.Bytes()+result.Wrote.Bytes() > maxWrittenBytes {
 		result.Outcome, result.Migrated, result.Wrote, r.tasks = compare.Outcome{Skip: compare.CellTooLarge}, nil, nil, nil

@@ -21,7 +21,9 @@ func executableTexts(yield func([]byte) bool) {
 }
 
 // textsOfFile yields texts that are valid only until it returns.
-func textsOfFile(path string) iter.Seq[[]byte] {
+func textsOfFile(path string) iter.Seq[[]byte] { return partsOfFile(path, textsIn) }
+
+func partsOfFile(path string, partsOf func(constant []byte) [2][]byte) iter.Seq[[]byte] {
 	return func(yield func([]byte) bool) {
 		image, err := mapFile(path)
 		if err != nil {
@@ -33,7 +35,7 @@ func textsOfFile(path string) iter.Seq[[]byte] {
 			return
 		}
 		for constant := range (executable{file, image}).constants {
-			for _, text := range textsIn(constant) {
+			for _, text := range partsOf(constant) {
 				if len(text) > 0 && !yield(text) {
 					return
 				}

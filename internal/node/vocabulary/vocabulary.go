@@ -22,6 +22,8 @@ import (
 // Vocabulary is safe for concurrent use. Each of its lists is read at its first use, and is empty if the program cannot be read.
 type Vocabulary struct {
 	paths, words, fields func() set
+	// uses has a hash for each use of a word.
+	uses func() set
 }
 
 // OfNode returns the vocabulary of the bundle in a node's directory, or else that of this executable.
@@ -30,10 +32,10 @@ func OfNode(dir string) *Vocabulary {
 	if _, err := os.Stat(script); err != nil {
 		return ofExecutable
 	}
-	return of(scriptTexts(script))
+	return of(scriptTexts(script)).counting(scriptTexts(script))
 }
 
-var ofExecutable = of(executableTexts)
+var ofExecutable = of(executableTexts).counting(executableProse)
 
 func of(texts iter.Seq[[]byte]) *Vocabulary {
 	list := func(wordsIn func(text []byte) [][]byte) func() set {

@@ -40,7 +40,7 @@ func (spells Words) header(name string) string {
 	return tagged(name)
 }
 
-func (r Runs) compareAnswers(o *Observation, words Words) {
+func (r Runs) compareAnswers(o *Observation, words Words, usage Usage) {
 	if r.Old.Ending.Refuses() { // Its status is all that a client can rely on.
 		return
 	}
@@ -55,7 +55,7 @@ func (r Runs) compareAnswers(o *Observation, words Words) {
 	case was.form == binary:
 		o.Skip = BodyNotText
 	case was.form == text:
-		compareTexts(o, was.text, now.text, again.text)
+		compareTexts(o, usage, was.text, now.text, again.text)
 	default:
 		w.compare("body", was.tree, now.tree, again.tree)
 	}

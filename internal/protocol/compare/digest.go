@@ -59,8 +59,18 @@ func digestOf(columns []string, rows [][]any) Digest {
 		}
 		fields.endRow()
 	}
+	var all []*census
 	for _, sums := range d.Columns {
 		sums.prune(summedPlaces)
+		all = sums.censuses(all)
+	}
+	total := 0
+	for _, c := range all {
+		c.settle(summedHashes)
+		total += len(c.Hashes)
+	}
+	for _, c := range all {
+		c.settle(max(len(c.Hashes)*summedHashes/max(total, 1), fewestHashes))
 	}
 	return d
 }
@@ -182,36 +192,20 @@ func (w *sumsWalk) compareScalars(p *place, t trio, shared bool) {
 		}
 		return json.Number(fmt.Sprint(s.Size))
 	}
-	noisy, changed := countLots(t)
-	if varies && (isFar(each(t, size)) || noisy > 0 && isBeyondNoise(changed, noisy)) {
+	if varies && isFar(each(t, size)) {
 		w.differs(at, "", "")
 		return
 	}
-	if varies && w.compareSteady(at, t[0].Census, t[1].Census, t[2].Census) {
+	if was, now, _ := each(t, func(s *Sums) uint64 { return s.Scalars }); (varies || was != now) && w.compareSteady(at, t[0].Census, t[1].Census, t[2].Census) {
 		return
 	}
-	if !isBeyondNoise(lots-noisy, noisy) { // Too few lots are left to show a change.
+	if varies && (t[0].Census.Cut || t[1].Census.Cut) {
 		w.leaveOut()
 	}
 	if w.same(at, t, func(s *Sums) uint64 { return s.Scalars }) {
 		w.same(w.spot(p, Order), t, func(s *Sums) uint64 { return s.Placed })
 	}
 }
-
-// countLots returns how many lots differ between the old runs, and how many of the others the new run has changed.
-// A value that varies spoils two lots between the old runs, and one more in the new.
-func countLots(t trio) (noisy, changed int) {
-	for i := range lots {
-		if was, now, again := each(t, func(s *Sums) uint8 { return s.Lots[i] }); was != again {
-			noisy++
-		} else if was != now && was != 0 { // An empty lot has no value that could be steady.
-			changed++
-		}
-	}
-	return noisy, changed
-}
-
-func isBeyondNoise(changed, noisy int) bool { return changed > 2*noisy+8 }
 
 // comparePairs is compareWholes for digests. It counts as many spots of each sort as that does at most.
 func (w *sumsWalk) comparePairs(item *place) {

@@ -15,7 +15,7 @@
 // The two old runs show what varies anyway, such as times and random ids. The new run is between them, so a clock
 // that reads the same in both reads the same in the new run too. Chance can still make the new run the odd one out. So [Findings] counts,
 // for each route and path, how often it was and how often the old runs disagreed. [Count.Certain] decides from those two counts,
-// unless one sample has differed in all of its repeats.
+// unless one sample has differed in all of its repeats, or has lost the same value in each. Words that have left the program are only named.
 //
 // # Users' data
 //

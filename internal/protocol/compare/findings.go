@@ -30,6 +30,8 @@ const (
 	CallsOut Kind = "calls out"
 	// NoWayBack is something that the old release can do after its own write, but not after the new release's.
 	NoWayBack Kind = "no way back"
+	// Stale is a read that answers after a write as it did before, where the old release's answer changes.
+	Stale Kind = "stale"
 	// LeftBehind is a goroutine that still runs seconds after its event, or memory that each event keeps.
 	LeftBehind Kind = "left behind"
 	// Exits is a process that has ended, or has not started, while those of the old release run.
@@ -41,7 +43,7 @@ const (
 // Skip says why a sample, or its answer's body, was not compared.
 type Skip string
 
-// The reasons. The last three leave out only a part.
+// The reasons. The last five leave out only a part.
 const (
 	NeedsNetwork   Skip = "it needs the network"
 	FailsAnyway    Skip = "the old release fails too"
@@ -49,6 +51,7 @@ const (
 	OutOfDate      Skip = "the old release now refuses it too"
 	Untested       Skip = "the old release no longer does what the real write did"
 	Unrepeatable   Skip = "the old release does not repeat even a fresh write, as when a session is in its memory"
+	Expired        Skip = "its credentials have expired, or its session is in the app's memory"
 	OldState       Skip = "the new migrations fail on its cell as that was then"
 	NoSample       Skip = "no recent request was kept"
 	NoTime         Skip = "no time was left"
@@ -60,7 +63,12 @@ const (
 	BodyNotText    Skip = "the body is not text"
 	BodyTooLarge   Skip = "the body is too large"
 	SumsVary       Skip = "a part of a large write varies too much for its sums"
+	Reworded       Skip = "its wording has changed, so only the rest was compared"
+	WayBackUntried Skip = "a migration writes too much for the way back to be tried"
 )
+
+// partial are the reasons whose samples are among those compared.
+var partial = []Skip{BodyNotText, BodyTooLarge, SumsVary, Reworded, WayBackUntried}
 
 // Spot is where a difference is, and of what kind. A path looks like body.items[].total, rows.orders.written[].tax or mail[].payload.amount.
 type Spot struct {
@@ -83,11 +91,12 @@ type Count struct {
 	Agreed int `json:"agreed,omitempty"`
 	// Proven counts the samples that differed in Repeats runs in a row. What varies from run to run does not explain that, however often it does.
 	Proven int `json:"proven,omitempty"`
-	// NoisySamples counts the samples whose first run was noisy, and Fixed those found to be so because each old process keeps to a value of its own.
+	// Seeded counts the samples whose difference a value explains that each process fixes. Stands counts those that none explains.
+	Seeded int `json:"seeded,omitempty"`
+	Stands int `json:"stands,omitempty"`
+	// A holder of protocol 6 counts the samples whose first run was noisy, and those found to be so because of such a value.
 	NoisySamples int `json:"noisySamples,omitempty"`
 	Fixed        int `json:"fixed,omitempty"`
-	// oldValues stands for what the two old runs had, if they disagree and only the loss of their steady values makes one run differ.
-	oldValues uint64
 }
 
 // A release that does the same is the odd one out in at most a third of the runs that have one. One that differs is
@@ -105,9 +114,11 @@ const MostRuns = 8 * Repeats
 func (c Count) logOdds() float64 {
 	odds := float64(c.Differed)*math.Log(byChange/byChance) + float64(c.Noisy)*math.Log((1-byChange)/(1-byChance))
 	switch {
-	// Repeats prove nothing of a value that each process fixes. By chance, there are twice as many noisy samples as ones that differ.
+	// Safeguard: a seed hides no difference that stands.
+	case c.Stands > 0:
+		return max(odds, math.Log(certainOdds))
 	// Safeguard: a seed is no difference.
-	case c.Fixed > 0 && c.Samples < c.NoisySamples:
+	case c.Seeded > 0, c.Fixed > 0 && c.Samples < c.NoisySamples:
 		return min(odds, 0)
 	// Safeguard: noise erases no proof.
 	case c.Proven > 0:
@@ -187,6 +198,7 @@ func (r *Route) add(more Count) Count {
 	}
 	c.Samples, c.Differed, c.Noisy, c.Agreed = c.Samples+more.Samples, c.Differed+more.Differed, c.Noisy+more.Noisy, c.Agreed+more.Agreed
 	c.Proven, c.NoisySamples, c.Fixed = c.Proven+more.Proven, c.NoisySamples+more.NoisySamples, c.Fixed+more.Fixed
+	c.Seeded, c.Stands = c.Seeded+more.Seeded, c.Stands+more.Stands
 	return *c
 }
 
@@ -215,7 +227,7 @@ func (f Findings) Note(route string, seen Observation) (doubts []Spot) {
 		r.Blank++
 	}
 	for _, c := range seen.Counts {
-		c.Samples, c.NoisySamples = c.Differed, c.Noisy
+		c.Samples = c.Differed
 		if r.add(c).isOpen() && c.Differed > 0 {
 			doubts = append(doubts, c.Spot)
 		}
@@ -270,7 +282,7 @@ func (f Findings) of(route string) *Route {
 func (r *Route) tried() int {
 	count := r.Compared + r.Blank
 	for why, samples := range r.Skipped {
-		if !why.SaysNothing() && why != BodyNotText && why != BodyTooLarge && why != SumsVary { // Those three are among Compared.
+		if !why.SaysNothing() && !slices.Contains(partial, why) {
 			count += samples
 		}
 	}
@@ -358,7 +370,8 @@ func (f Findings) ToGoOn() Findings {
 
 // IsKnown reports whether a route's runs have shown that a spot is noisy, or that it differs for certain.
 func (f Findings) IsKnown(route string, at Spot) bool {
-	return slices.ContainsFunc(f.of(route).Counts, func(c Count) bool { return c.Spot == at && (c.Noisy > 0 || c.Certain()) })
+	c := f.count(route, at)
+	return c.Noisy > 0 || c.Seeded > 0 || c.Certain()
 }
 
 // InDoubt returns those of a route's spots that are.
@@ -414,7 +427,11 @@ func (f Findings) Gaps() (all []Gap) {
 		}
 		why := slices.MaxFunc(slices.Collect(maps.Keys(r.Skipped)), func(a, b Skip) int { return cmp.Or(cmp.Compare(weight(a), weight(b)), cmp.Compare(a, b)) })
 		if weight(why) > 0 || !f.HasTried(name) {
-			all = append(all, Gap{Route: name, Why: why, Partly: r.Compared > r.Skipped[BodyNotText]+r.Skipped[BodyTooLarge]+r.Skipped[SumsVary]})
+			whole := r.Compared
+			for _, part := range partial {
+				whole -= r.Skipped[part]
+			}
+			all = append(all, Gap{Route: name, Why: why, Partly: whole > 0})
 		}
 	}
 	return all

@@ -1,76 +1,97 @@
 package compare
 
-import "slices"
+import (
+	"maps"
+	"slices"
+)
 
-// Noise is of two kinds. A value that is drawn for each run cannot make one sample differ again and again. One that each process fixes,
-// such as a hash with a random seed, can. Only the repeats of a noisy sample tell which kind a spot has.
+// Noise is of two kinds. A value that is drawn for each run cannot make one sample differ again and again, so Streaks rules it out.
+// One that each process fixes, such as a hash with a random seed, can. So a holder vets what looks certain in fresh processes.
 
-// Streaks has the spots at which one sample has just differed.
-type Streaks map[Spot]streak
+// lostRepeats is Repeats for a single value among others that vary. It is more, since each of them has its own chance.
+const lostRepeats = 16
 
-// streak has the number of such runs in a row, and the last one's Count.oldValues.
-type streak struct {
-	runs      int
-	oldValues uint64
+// Streaks has what one sample's runs have shown without a break.
+type Streaks struct {
+	runs int
+	// differed counts the runs in a row in which a spot has.
+	differed map[Spot]int
+	// lost has the values that each run so far has lost.
+	lost map[Spot][]uint32
 }
 
 // Mark takes the sample's next runs, and returns them with what they have proven.
-func (s Streaks) Mark(seen Observation) Observation {
-	seen.Counts = slices.Clone(seen.Counts)
-	for at := range s {
-		if !slices.ContainsFunc(seen.Counts, func(c Count) bool { return c.Spot == at && c.Differed > 0 }) {
-			delete(s, at)
+func (s *Streaks) Mark(seen Observation) Observation {
+	if s.runs++; s.runs == 1 {
+		s.lost = maps.Clone(seen.lost)
+	}
+	for at, values := range s.lost {
+		if s.lost[at] = common(values, seen.lost[at]); len(s.lost[at]) == 0 {
+			delete(s.lost, at)
 		}
 	}
+	before := s.differed
+	seen.Counts, s.differed = slices.Clone(seen.Counts), map[Spot]int{}
 	for i, c := range seen.Counts {
-		last := s[c.Spot]
-		// Old processes that disagree, and each keep to their values, may share some of those by chance in every run.
-		// Safeguard: choices that a process makes once are not steady values.
-		if c.oldValues != 0 && c.oldValues == last.oldValues {
-			seen.Counts[i], s[c.Spot] = Count{Spot: c.Spot, Noisy: 1}, streak{0, c.oldValues}
-			continue
+		if c.Differed > 0 {
+			s.differed[c.Spot] = before[c.Spot] + 1
 		}
-		if s[c.Spot] = (streak{last.runs + c.Differed, c.oldValues}); s[c.Spot].runs == Repeats {
-			seen.Counts[i].Proven = 1
+		if s.differed[c.Spot] == Repeats || s.runs == lostRepeats && s.lost[c.Spot] != nil {
+			seen.Counts[i] = Count{Spot: c.Spot, Old: c.Old, New: c.New, Differed: 1, Proven: 1}
 		}
 	}
 	return seen
 }
 
-// InQuestion returns the spots of a route whose proof a seed might explain. A process that fails or calls out does so for a reason.
-func (f Findings) InQuestion(route string) (spots []Spot) {
-	for _, c := range f.of(route).Counts {
-		if c.Proven > 0 && c.Fixed == 0 && c.Spot != status && c.Spot != letsIn && c.Spot != network {
-			spots = append(spots, c.Spot)
+// MayProve reports whether more runs could prove a value lost, at a spot of which a route's findings have no proof.
+func (s *Streaks) MayProve(f Findings, route string) bool {
+	for at := range s.lost {
+		if c := f.count(route, at); s.runs < lostRepeats && c.Proven == 0 && !c.Certain() {
+			return true
 		}
 	}
-	return spots
+	return false
 }
 
-// NoisyAt returns those of some spots at which the two old runs disagree.
-func (r Runs) NoisyAt(spots []Spot, words Words) (noisy []Spot) {
-	if len(spots) == 0 {
-		return nil
-	}
-	for _, c := range r.Compare(words).Counts {
-		if c.Noisy > 0 && slices.Contains(spots, c.Spot) {
-			noisy = append(noisy, c.Spot)
-		}
-	}
-	return noisy
+// common takes sorted lists.
+func common(a, b []uint32) []uint32 {
+	return slices.DeleteFunc(slices.Clone(a), func(value uint32) bool {
+		_, found := slices.BinarySearch(b, value)
+		return !found
+	})
 }
 
-// StillAt returns those of some spots at which the old processes disagree in later runs of the sample, though each has done as before.
-func (r Runs) StillAt(spots []Spot, later Runs, words Words) []Spot {
-	varied := slices.Concat(
-		Runs{r.Old, r.Old, later.Old, r.Served}.NoisyAt(spots, words),
-		Runs{r.Again, r.Again, later.Again, r.Served}.NoisyAt(spots, words))
-	return slices.DeleteFunc(later.NoisyAt(spots, words), func(at Spot) bool { return slices.Contains(varied, at) })
+// ToVet returns those of some spots that look certain or have a seed, and at which no difference stands yet.
+func (f Findings) ToVet(route string, spots []Spot) []Spot {
+	return slices.DeleteFunc(slices.Clone(spots), func(at Spot) bool {
+		c := f.count(route, at)
+		return c.Stands > 0 || c.Seeded == 0 && !c.Certain()
+	})
 }
 
-// NoteFixed counts a sample for which StillAt has held at some spots through all its repeats.
-func (f Findings) NoteFixed(route string, spots []Spot) {
+// HasSeed reports whether a value that each process fixes has explained a difference at a spot.
+func (f Findings) HasSeed(route string, at Spot) bool { return f.count(route, at).Seeded > 0 }
+
+// MayHaveSeed reports whether one could. A process that fails, calls out or works more does so for a reason.
+func (at Spot) MayHaveSeed() bool {
+	return slices.Contains([]Kind{Missing, Type, Value, Length, Order}, at.Kind)
+}
+
+// NoteVetted counts a sample that has differed at some spots. A seed explains the seeded ones, and the others stand.
+func (f Findings) NoteVetted(route string, spots, seeded []Spot) {
 	for _, at := range spots {
-		f.route(route).add(Count{Spot: at, Fixed: 1})
+		if slices.Contains(seeded, at) {
+			f.route(route).add(Count{Spot: at, Seeded: 1})
+		} else {
+			f.route(route).add(Count{Spot: at, Stands: 1})
+		}
 	}
+}
+
+func (f Findings) count(route string, at Spot) Count {
+	counts := f.of(route).Counts
+	if i := slices.IndexFunc(counts, func(c Count) bool { return c.Spot == at }); i >= 0 {
+		return counts[i]
+	}
+	return Count{}
 }

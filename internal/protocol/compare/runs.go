@@ -3,6 +3,7 @@ package compare
 import (
 	"cmp"
 	"fmt"
+	"maps"
 	"slices"
 )
 
@@ -18,6 +19,32 @@ type Observation struct {
 	Compared bool
 	Skip     Skip
 	Counts   []Count
+	// lost stands for the single values that both old runs have at a spot that varies or differs, and the new one lacks. Each list is sorted.
+	lost map[Spot][]uint32
+}
+
+// maxLost is how many values are followed at a spot. Each run chooses the same ones.
+const maxLost = 1024
+
+func (o *Observation) loses(at Spot, values []uint32) {
+	if len(values) == 0 {
+		return
+	}
+	if o.lost == nil {
+		o.lost = map[Spot][]uint32{}
+	}
+	values = slices.Compact(slices.Sorted(slices.Values(slices.Concat(o.lost[at], values))))
+	o.lost[at] = values[:min(len(values), maxLost)]
+}
+
+// Suspects returns the spots that differ, and those at which the new release has lost a value.
+func (o Observation) Suspects() (spots []Spot) {
+	for _, c := range o.Counts {
+		if c.Differed > 0 || o.lost[c.Spot] != nil {
+			spots = append(spots, c.Spot)
+		}
+	}
+	return spots
 }
 
 // Differing returns the spots at which the new release was the odd one out.
@@ -53,7 +80,10 @@ var (
 )
 
 // Compare returns what differs between the releases, and what varies anyway.
-func (r Runs) Compare(words Words) (o Observation) {
+func (r Runs) Compare(words Words) Observation { return r.CompareButWording(words, nil) }
+
+// CompareButWording is Compare, but only names a change of wording.
+func (r Runs) CompareButWording(words Words, usage Usage) (o Observation) {
 	if r.New.Skip == CellTooLarge && cmp.Or(r.Old.Skip, r.Again.Skip) == "" {
 		o.Compared = true
 		o.differs(Spot{"sqlite.bytes", MoreWork}, "", "")
@@ -84,7 +114,7 @@ func (r Runs) Compare(words Words) (o Observation) {
 	default:
 		o.Compared = true
 		if r.compareEndings(&o) {
-			r.compareAnswers(&o, words)
+			r.compareAnswers(&o, words, usage)
 			r.compareWrites(&o, words)
 			r.compareWork(&o)
 		}
@@ -162,9 +192,24 @@ func (e Ending) Works() bool { return e != Fails && !e.Refuses() }
 
 // With adds the counts of another observation of the same sample.
 func (o Observation) With(more Observation) Observation {
-	o.Counts = slices.Clone(o.Counts)
+	o.Counts, o.lost = slices.Clone(o.Counts), maps.Clone(o.lost)
+	for at, values := range more.lost {
+		o.loses(at, values)
+	}
 	for _, c := range more.Counts {
 		o.add(c)
+	}
+	return o
+}
+
+// Staleness takes the runs of a read after a write, and those before it. What the read differs in by itself is its own route's matter.
+func (r Runs) Staleness(event string, before Runs, words Words) (o Observation) {
+	isSame := func(runs Runs) bool {
+		seen := runs.Compare(words)
+		return seen.Compared && !slices.ContainsFunc(seen.Differing(), func(at Spot) bool { return at.Kind != MoreWork })
+	}
+	if r.Compare(words).Compared && !isSame(r) && isSame(before) && isSame(Runs{Old: before.Old, New: r.New, Again: before.Again}) {
+		o.differs(Spot{event, Stale}, "", "")
 	}
 	return o
 }

@@ -3,16 +3,13 @@ package compare
 import (
 	"cmp"
 	"encoding/json"
-	"fmt"
 	"slices"
 	"strconv"
 	"strings"
-
-	"github.com/cespare/xxhash/v2"
 )
 
-// summedHashes is how many hashes the census of a digest keeps.
-const summedHashes = 64
+// The censuses of a digest share summedHashes, and each has at least fewestHashes.
+const summedHashes, fewestHashes = 1 << 17, 64
 
 // census counts values by their hashes, in the order of those. If it is Cut it has only the least, so each run chooses the same values.
 type census struct {
@@ -25,18 +22,14 @@ type hashCount struct{ Hash, Count uint32 }
 
 // censusOf leaves out no value. It rounds fractions, which may differ in their last digits.
 func censusOf(trees []any) (c census) {
-	hashes := make([]uint32, len(trees))
-	for i, tree := range trees {
+	for _, tree := range trees {
 		if n, ok := tree.(json.Number); ok && strings.ContainsAny(string(n), ".eE") {
 			f, _ := n.Float64()
 			tree = json.Number(strconv.FormatFloat(f, 'e', 10, 64))
 		}
-		hashes[i] = uint32(hashOf(tree))
+		c.add(hashOf(tree), len(trees))
 	}
-	slices.Sort(hashes)
-	for _, hash := range hashes {
-		c.add(hashCount{hash, 1}, len(hashes))
-	}
+	c.settle(len(trees))
 	return c
 }
 
@@ -44,24 +37,31 @@ func (c *census) find(hash uint32) (at int, found bool) {
 	return slices.BinarySearchFunc(c.Hashes, hash, func(h hashCount, hash uint32) int { return cmp.Compare(h.Hash, hash) })
 }
 
-func (c *census) add(more hashCount, most int) {
-	c.Total += int(more.Count)
-	at, found := c.find(more.Hash)
-	if found {
-		c.Hashes[at].Count += more.Count
-		return
+// add and merge leave the census out of order until it is settled.
+func (c *census) add(hash uint64, most int) {
+	if len(c.Hashes) == cap(c.Hashes) {
+		c.settle(most)
+		c.Hashes = slices.Grow(c.Hashes, len(c.Hashes))
 	}
-	if c.Cut = c.Cut || len(c.Hashes) == most; at < most {
-		c.Hashes = slices.Insert(c.Hashes[:min(len(c.Hashes), most-1)], at, more)
-	}
+	c.Hashes, c.Total = append(c.Hashes, hashCount{uint32(hash), 1}), c.Total+1
 }
 
-func (c *census) merge(other census, most int) {
-	total := c.Total + other.Total
-	for _, h := range other.Hashes {
-		c.add(h, most)
+func (c *census) merge(other census) {
+	c.Hashes, c.Total, c.Cut = append(c.Hashes, other.Hashes...), c.Total+other.Total, c.Cut || other.Cut
+}
+
+// settle puts the hashes in order, and keeps at most so many.
+func (c *census) settle(most int) {
+	slices.SortFunc(c.Hashes, func(a, b hashCount) int { return cmp.Compare(a.Hash, b.Hash) })
+	distinct := c.Hashes[:0]
+	for _, h := range c.Hashes {
+		if last := len(distinct) - 1; last >= 0 && distinct[last].Hash == h.Hash {
+			distinct[last].Count += h.Count
+		} else {
+			distinct = append(distinct, h)
+		}
 	}
-	c.Total, c.Cut = total, c.Cut || other.Cut
+	c.Hashes, c.Cut = distinct[:min(len(distinct), most)], c.Cut || len(distinct) > most
 }
 
 func (c *census) count(hash uint32) (count int, known bool) {
@@ -91,13 +91,25 @@ func (c *census) missed(a, b *census) (lacking int) {
 	return lacking + max(beyond-uncounted, 0)
 }
 
-// compareSteady counts a difference at a spot that varies, if the new run loses steady values. It reports whether it does.
-func (o *Observation) compareSteady(at Spot, was, now, again census) bool {
-	loses := losesSteadyValues(was, now, again)
-	if loses {
-		o.add(Count{Spot: at, Differed: 1, oldValues: xxhash.Sum64String(fmt.Sprint(was, again)) | 1})
+// lacks returns the hashes of which c is known to have fewer than both others.
+func (c *census) lacks(a, b *census) (hashes []uint32) {
+	for _, h := range a.Hashes {
+		other, _ := b.count(h.Hash)
+		if own, known := c.count(h.Hash); known && own < min(int(h.Count), other) {
+			hashes = append(hashes, h.Hash)
+		}
 	}
-	return loses
+	return hashes
+}
+
+// compareSteady notes the values that the new run loses at a spot. It counts a difference if those stand out, and reports whether they do.
+func (o *Observation) compareSteady(at Spot, was, now, again census) bool {
+	o.loses(at, now.lacks(&was, &again))
+	standsOut := losesSteadyValues(was, now, again)
+	if standsOut {
+		o.differs(at, "", "")
+	}
+	return standsOut
 }
 
 // losesSteadyValues reports whether the new run lacks far more of what the other two share than the old runs do.

@@ -24,9 +24,9 @@ type Sums struct {
 	Types map[string]int
 	// Whole sums the values. Scalars sums those that have no parts, Placed does so with where each is in its row, and Lengths sums those of lists.
 	Whole, Scalars, Placed, Lengths uint64
-	// Lots divides the values of Scalars by their hashes, so that a few which vary spoil only a few.
+	// Lots divides the values of Scalars by their hashes, for a holder of protocol 6.
 	Lots [lots]uint8
-	// Census has a few of those values, which stand for the rest if many vary.
+	// Census counts those values, or some that stand for the rest.
 	Census census
 	// Size adds up the numbers and times, and Sized counts them.
 	Size  float64
@@ -104,7 +104,7 @@ func (s *Sums) add(tree any, at uint64, depth int, fields *pairing) (hash uint64
 		hash = hashOf(tree)
 		s.Scalars, s.Placed = s.Scalars+hash, s.Placed+mix(at, hash)
 		s.Lots[hash%lots] += uint8(hash>>32) | 1
-		s.Census.add(hashCount{uint32(hash), 1}, summedHashes)
+		s.Census.add(hash, summedHashes)
 		if size, ok := magnitude(tree); ok {
 			s.Size, s.Sized = s.Size+size, s.Sized+1
 		}
@@ -175,7 +175,7 @@ func (s *Sums) merge(other *Sums) {
 	for i, sum := range other.Lots {
 		s.Lots[i] += sum
 	}
-	s.Census.merge(other.Census, summedHashes)
+	s.Census.merge(other.Census)
 	if other.Items != nil {
 		s.Items = orNew(s.Items)
 		s.Items.merge(other.Items)
@@ -202,6 +202,18 @@ func (s *Sums) prune(places int) {
 			sums.prune(places)
 		}
 	}
+}
+
+// censuses appends those of this place and of all within it.
+func (s *Sums) censuses(all []*census) []*census {
+	if s == nil {
+		return all
+	}
+	all = s.Shared.censuses(s.Items.censuses(append(all, &s.Census)))
+	for _, sums := range s.Keys {
+		all = sums.censuses(all)
+	}
+	return all
 }
 
 // count is that of the values. Nil has none.

@@ -16,7 +16,7 @@ var readings = []struct {
 	path  string
 	split func(text string) []string
 }{
-	{"body.words", func(text string) []string { return strings.FieldsFunc(text, endsWord) }},
+	{"body.words", WordsOf},
 	{"body.numbers", numbersOf},
 	{"body.signs", wordsAndSignsOf},
 }
@@ -112,13 +112,19 @@ func visibleText(page []byte) string {
 }
 
 // compareTexts counts a difference only in the first reading that shows one.
-func compareTexts(o *Observation, was, now, again string) {
+func compareTexts(o *Observation, usage Usage, was, now, again string) {
 	if was == now && was == again {
 		return
 	}
+	gone := usage.reworded(was, now, again)
+	if gone != nil {
+		o.Skip = Reworded
+	}
+	isWording := func(word string) bool { return gone != nil && (isPunctuation(word) || slices.Contains(gone, word)) }
 	for _, reading := range readings {
 		var seen Observation
-		compareWords(&seen, reading.path, reading.split(was), reading.split(now), reading.split(again))
+		read := func(text string) []string { return slices.DeleteFunc(reading.split(text), isWording) }
+		compareWords(&seen, reading.path, read(was), read(now), read(again))
 		if *o = o.With(seen); slices.ContainsFunc(seen.Counts, func(c Count) bool { return c.Differed > 0 }) {
 			return
 		}
@@ -128,20 +134,18 @@ func compareTexts(o *Observation, was, now, again string) {
 // compareWords finds the words that both old runs have and the new one lacks, or has in another order. Words that it adds are no difference.
 func compareWords(o *Observation, path string, was, now, again []string) {
 	missing, order := Spot{path, Missing}, Spot{path, Order}
-	counts := map[string][3]int{}
-	for run, words := range [][]string{was, now, again} {
-		for _, word := range words {
-			c := counts[word]
-			c[run]++
-			counts[word] = c
-		}
-	}
+	counts := countWords(was, now, again)
 	var lacks [3]bool
-	for _, c := range counts {
+	var lost []uint32
+	for word, c := range counts {
 		for run := range lacks {
 			lacks[run] = lacks[run] || c[run] < min(c[(run+1)%3], c[(run+2)%3])
 		}
+		if c[1] < min(c[0], c[2]) {
+			lost = append(lost, uint32(hashOf(word)))
+		}
 	}
+	o.loses(missing, lost)
 	if lacks[1] {
 		o.differs(missing, "", "")
 	}
@@ -157,4 +161,17 @@ func compareWords(o *Observation, path string, was, now, again []string) {
 	case !slices.Equal(was, now):
 		o.differs(order, "", "")
 	}
+}
+
+// countWords returns how often each of the three runs has each word.
+func countWords(runs ...[]string) map[string][3]int {
+	counts := map[string][3]int{}
+	for run, words := range runs {
+		for _, word := range words {
+			c := counts[word]
+			c[run]++
+			counts[word] = c
+		}
+	}
+	return counts
 }

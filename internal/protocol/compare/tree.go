@@ -225,15 +225,32 @@ func (w walk) compareValues(p *place) {
 			w.differs(w.spot(p, Value), "", "")
 		}
 	case p.varies:
-		if at := w.spot(p, Value); !w.compareSteady(at, censusOf(p.was), censusOf(p.now), censusOf(p.again)) {
-			w.noise(at)
+		if !w.compareItems(p) {
+			w.noise(w.spot(p, Value))
 		}
 	case !p.differs:
 	case !reordered(p.now):
+		w.compareItems(p) // Other runs may vary here.
 		w.differs(w.spot(p, Value), "", "")
 	case !w.unordered || list.list() != nil:
 		w.differs(w.spot(list, Order), "", "")
 	}
+}
+
+// compareItems is compareSteady for the values of a place. Where they have an order, one that has left its position is lost too.
+func (w walk) compareItems(p *place) bool {
+	if len(p.was) == 1 {
+		return false
+	}
+	at := w.spot(p, Value)
+	var moved []uint32
+	for i, was := range p.was {
+		if !w.unordered && equal(was, p.again[i]) && !equal(was, p.now[i]) {
+			moved = append(moved, uint32(mix(uint64(i), hashOf(was))))
+		}
+	}
+	w.loses(at, moved)
+	return w.compareSteady(at, censusOf(p.was), censusOf(p.now), censusOf(p.again))
 }
 
 func spelling(tree any) string {

@@ -31,7 +31,7 @@ func (w walk) compareWholes(root string, lists [3]lazyList) {
 		}
 	}
 	// Any other field has been counted already, or is the same in all items.
-	steady := slices.DeleteFunc(all.order, func(p *place) bool {
+	steady := slices.DeleteFunc(slices.Clone(all.order), func(p *place) bool {
 		was, now, again := all.joint(p)
 		return slices.Min(all.values[p][0]) == slices.Max(all.values[p][0]) || was != now || was != again
 	})
@@ -55,6 +55,38 @@ func (w walk) compareWholes(root string, lists [3]lazyList) {
 	if !found && len(steady) > 2 {
 		differs(w.path(item), steady...)
 	}
+	w.compareVaryingPairs(item, all, steady[:min(len(steady), maxPaired)])
+}
+
+// compareVaryingPairs finds the steady values of a field that varies which have gone to other items, as a steady field tells those apart.
+func (w walk) compareVaryingPairs(item *place, all fields, steady []*place) {
+	for _, b := range all.order {
+		if was, _, again := all.joint(b); was == again {
+			continue
+		}
+		alone := all.censuses(b, b)
+		if alone[1].lacks(&alone[0], &alone[2]) != nil { // The field shows that by itself.
+			continue
+		}
+		for _, a := range steady {
+			pairs, at := all.censuses(a, b), spotAt(w.pairPath(item, a, b), Value)
+			if lost := pairs[1].lacks(&pairs[0], &pairs[2]); lost != nil {
+				w.noise(at)
+				w.loses(at, lost)
+			}
+		}
+	}
+}
+
+// censuses counts, for each run, the pairs of values that its items have in two fields.
+func (f *fields) censuses(a, b *place) (all [3]census) {
+	for run := range all {
+		for item := range f.count {
+			all[run].add(mix(f.values[a][run][item], f.values[b][run][item]), f.count)
+		}
+		all[run].settle(f.count)
+	}
+	return all
 }
 
 func (w walk) pairPath(item, a, b *place) string {

@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"sluice.dev/sluice/internal/protocol/compare"
 	"sluice.dev/sluice/internal/protocol/keyspace"
 	"sluice.dev/sluice/internal/protocol/migration"
 )
@@ -67,6 +68,8 @@ type Rollout struct {
 	Comparison *Comparison `json:"comparison,omitempty"`
 	// Suspects has the routes that have differed so far, or did in a release that was held. The comparison is unfinished until it has tried them.
 	Suspects []string `json:"suspects,omitempty"`
+	// Tried has what an unfinished comparison has found to be the same.
+	Tried []Tried `json:"tried,omitempty"`
 	// Unproven says what evidence it lacked when it reached every cell, until that has come.
 	Unproven string `json:"unproven,omitempty"`
 	// Refused says that a verdict has been on the list of migrations. It outlasts a pardon, which overrules that too.
@@ -77,6 +80,16 @@ type Rollout struct {
 	Pardons int `json:"pardons,omitempty"`
 	// Reruns counts the times that the rehearsal has begun again, because its nodes were killed or no gateway brought requests.
 	Reruns int `json:"reruns,omitempty"`
+}
+
+// Tried is the part of a comparison with one older release that a new leader need not run again.
+type Tried struct {
+	With int `json:"with"`
+	// Stored and Shapes are as in a holder's report.
+	Stored map[string]bool `json:"stored,omitempty"`
+	Shapes []uint32        `json:"shapes,omitempty"`
+	// Routes counts the samples of each.
+	Routes compare.Findings `json:"routes"`
 }
 
 // Round tells the rehearsal's present findings from those that no longer count.

@@ -11,12 +11,12 @@
 //	sets.go        where the sealed processes run, and what follows if they do not
 //	stored.go      who runs the stored samples, and which of them are left
 //	evidence.go    what the reports of all tries have shown, and what they have not
+//	resume.go      what a new leader goes on from
 //	result.go      what the record says
 //	again.go       when a release that waits is compared again
 package comparison
 
 import (
-	"cmp"
 	"fmt"
 	"reflect"
 	"slices"
@@ -33,7 +33,7 @@ import (
 // longestRest is how long the next try waits for the fleet to be well. If it has to begin without that, it is the last.
 const longestRest = 2 * time.Minute
 
-// Memo is what is kept from one plan to the next. Losing it only makes the comparison start over.
+// Memo is what is kept from one plan to the next. Losing it only makes the comparison go on from what is saved.
 type Memo struct {
 	// Orders has the order that each holder's polls are to carry, by its name.
 	Orders map[string]*control.ComparisonOrder
@@ -85,7 +85,7 @@ func Of(f *diagnose.Fleet, release int, m Memo) Outcome {
 	case len(f.Record.Releases) == 1 && release == f.Newest.Number: // It is the fleet's first.
 		return Outcome{}
 	case m.release != release:
-		m = Memo{release: release, inherited: f.Record.Progress.Suspects()}
+		m = Memo{release: release, inherited: f.Record.Progress.Suspects(), past: resumed(f.Record.Progress.Rollout, release)}
 	}
 	var ask []string
 	if m.result == nil {
@@ -151,22 +151,22 @@ func (m Memo) advance(s subject) (_ Memo, ask []string) {
 // endTry gives the result, unless another try may add to it.
 func (m Memo) endTry(s subject) Memo {
 	t := m.try
-	leftOver := haste(s, m.past.outstanding(t.reports()))
-	unrun := len(m.past.storedRuns(s).left(t.stored))
+	before := m.past
 	m.Orders, m.ended, m.past = nil, s.Now, m.past.with(t.reports()...)
 	m.try.holders = nil
 	result := m.sumUp(s, t.shortfall(s, m.past, m.inherited))
-	// Slow routes may have more shapes than any try has time for. So only the first, which a busy host starves, is repeated for those,
-	// and one that a fault has kept from them.
-	hurried := cmp.Or(haste(s, t.reports()), leftOver)
-	again := hurried != "" && t.number == 1 || leftOver != "" && t.metFault()
-	enough := result.Omitted == "" && !result.WaitsUnfinished() && !again
-	stillUnrun := len(m.past.storedRuns(s).left(t.stored))
-	pause, worthIt := t.retry(s, 0 < stillUnrun && stillUnrun < unrun)
-	if m.pause = pause; !worthIt || enough {
-		m.result, result.Omitted = result, s.withBadReleases(cmp.Or(result.Omitted, hurried))
+	pause, worthIt := t.retry(s, t.advanced(s, before, m.past))
+	if m.pause = pause; !worthIt || result.Omitted == "" && !result.WaitsUnfinished() {
+		m.result, result.Omitted = result, s.withBadReleases(result.Omitted)
 	}
 	return m
+}
+
+// advanced reports whether a try has run stored samples or shapes that none before it had, and has left something untried.
+func (t try) advanced(s subject, before, after evidence) bool {
+	unrun := len(after.storedRuns(s).left(t.stored))
+	ranMore := unrun < len(before.storedRuns(s).left(t.stored)) || len(after.shapes()[t.with]) > len(before.shapes()[t.with])
+	return ranMore && unrun+len(after.hurried(s))+len(after.untried()) > 0
 }
 
 // subject is a fleet, with the release that is being compared.

@@ -72,31 +72,29 @@ func (e evidence) shapes() map[int][]uint32 {
 	return all
 }
 
-// outstanding returns the reports whose holders have finished no round since, here or in some later evidence.
-func (e evidence) outstanding(later evidence) (left evidence) {
-	all := e.with(later...)
+// outstanding returns the reports of present holders that have finished no round since.
+func (e evidence) outstanding(s subject) (left evidence) {
 	for i, r := range e {
-		if !slices.ContainsFunc(all[i+1:], func(next report) bool { return next.holder == r.holder && finished(next.found) }) {
+		if s.holds(r.holder) && !slices.ContainsFunc(e[i+1:], func(next report) bool { return next.holder == r.holder && finished(next.found) }) {
 			left = append(left, r)
 		}
 	}
 	return left
 }
 
-// haste says which route, if any, some reports had no time to try in each of its shapes.
-func haste(s subject, reports []report) string {
-	for _, r := range reports {
-		for _, route := range r.found.Hurried {
-			if !s.release.Accept.Has(s.Mask(route)) && !s.Broken(r.old) {
-				return "no time was left for some shapes of " + s.Mask(route)
-			}
-		}
+// hurried returns the routes with a shape that a present holder had no time to try.
+func (e evidence) hurried(s subject) (routes []string) {
+	for _, r := range e.outstanding(s) {
+		routes = append(routes, r.found.Hurried...)
 	}
-	return ""
+	slices.Sort(routes)
+	return slices.Compact(routes)
 }
 
 // settledRoutes returns, for each old release, the routes that need no further trial.
+// A holder may have had a doubt that no earlier leader saved, so what was resumed settles none.
 func (e evidence) settledRoutes(s subject) map[int][]string {
+	e = e.ofHolders()
 	all, untried := map[int][]string{}, e.untried()
 	for old, found := range e.byRelease() {
 		doubts := found.Doubts()
@@ -113,7 +111,7 @@ func (e evidence) settledRoutes(s subject) map[int][]string {
 // untried returns the routes that a holder still had a sample of when it last said, and that nobody has tried. Each has those holders.
 func (e evidence) untried() map[string][]string {
 	latest, open := map[string]report{}, map[string][]string{}
-	for _, r := range e {
+	for _, r := range e.ofHolders() {
 		if _, known := r.found.Untried(); known {
 			latest[r.holder] = r
 		}
@@ -132,9 +130,9 @@ func (e evidence) untried() map[string][]string {
 // missed returns the routes with a shape that a present holder has a sample of, and of which no trial has shown anything.
 func (e evidence) missed(s subject) (routes []string) {
 	tried := e.shapes()
-	for _, r := range e.outstanding(nil) {
+	for _, r := range e.outstanding(s) {
 		for shape, route := range r.found.Missed {
-			if s.holds(r.holder) && !slices.Contains(tried[r.old], shape) {
+			if !slices.Contains(tried[r.old], shape) {
 				routes = append(routes, route)
 			}
 		}
@@ -228,6 +226,8 @@ func (t try) shortfall(s subject, e evidence, suspects []string) (c fleet.Compar
 	untried := e.untried()
 	// Safeguard: a shape whose trial showed nothing is unfinished.
 	missed := e.missed(s)
+	// Safeguard: a shape for which no time was left is unfinished.
+	missed = append(missed, e.hurried(s)...)
 	// Safeguard: a stored sample that has not run is unfinished.
 	unrun := t.unrun(s, e)
 	// Safeguard: a route of whose writes none has counted is unfinished.

@@ -48,8 +48,6 @@ func (t try) newKeepsExiting() bool {
 type Process struct {
 	Name, Host string
 	Release    int
-	// KeepPriority is as in host.SealOrder.
-	KeepPriority bool
 }
 
 // Processes returns all that are wanted now.
@@ -66,7 +64,7 @@ func (m Memo) Processes(f *observe.Fleet) (all []Process) {
 func (t try) processes(f *observe.Fleet, release, i int) (three [3]Process) {
 	s := t.sets[i]
 	for place, runs := range [...]int{s.old, release, s.old} {
-		three[place] = Process{fmt.Sprintf("%s-c%d-e%d-%d%d-%d-%d", f.Record.Name, release, f.Epoch, t.number, i, s.restarts, place), s.host, runs, t.number > 1}
+		three[place] = Process{fmt.Sprintf("%s-c%d-e%d-%d%d-%d-%d", f.Record.Name, release, f.Epoch, t.number, i, s.restarts, place), s.host, runs}
 	}
 	return three
 }

@@ -98,7 +98,7 @@ func TestAComparisonThatDoesNotFinishIsTriedAgainAndThenHolds(t *testing.T) {
 		}
 		s.holder = func(node string, order *control.ComparisonOrder) control.Comparison {
 			said := c.first
-			if order.Extra > 0 && s.Memo.Processes(s.Fleet)[0].KeepPriority {
+			if order.Extra > 0 {
 				said, again = c.second, true
 			}
 			return said[node[len(node)-1]-'0']
@@ -416,7 +416,7 @@ func TestAFaultInTheSecondTryDoesNotDropTheShapesThatWereLeft(t *testing.T) {
 			}
 			return control.Comparison{Broken: true}
 		}
-		if got := s.finish(t); got.Differs() != mended || got.WaitsUnfinished() || (got.Omitted == "") != mended {
+		if got := s.finish(t); got.Differs() != mended || got.WaitsUnfinished() == mended {
 			t.Errorf("mended is %v: got %+v", mended, *got)
 		}
 	}
@@ -515,7 +515,7 @@ func TestTheSamplesOfABadReleaseAreNamedAndDelayNoRepair(t *testing.T) {
 	}
 	hurried := same
 	hurried.Hurried = owed
-	if got := afterABadRelease(hurried, owing).finish(t); got.Omitted != "no time was left for some shapes of GET /a; "+left {
-		t.Errorf("beside another reason: got %+v", *got)
+	if got := afterABadRelease(hurried, owing).finish(t); heldFor(got) != forRoute || got.Omitted != left {
+		t.Errorf("beside a shape that was left: got %+v", *got)
 	}
 }

@@ -16,6 +16,7 @@ func (s *State) compare(last Memo) {
 	compared := comparison.Plan(f, s.Rollout, last.Comparison)
 	s.Comparison, s.Comparing, s.askCompared, s.Memo.Comparison = compared.Result, compared.Waiting, compared.Ask, compared.Memo
 	s.Suspects = compared.Memo.Suspects(f, s.Suspects)
+	s.Tried = compared.Memo.Tried(f, s.Suspects)
 	s.doubtOldRelease(last)
 	if s.Steps == 0 {
 		s.Comparison = s.Comparison.WithRefusals(s.Rehearsal.Refused, f.Record.Accepts(f.Newest))

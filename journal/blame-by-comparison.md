@@ -47,7 +47,8 @@ Nodes of 0.5.0 report no warm-up, so the first release after them is judged as b
 
 ## No bad release was lost
 
-One run of the set `develop` (2 nodes on one host, 200 cells, 100 requests a second, on a machine under a load of about 200) stopped or held 24 of its 25 bad releases. `body-unclosed` passed, [as before](stored-samples.md#cost).
+One run of the set `develop` (2 nodes on one host, 200 cells, 100 requests a second, on a machine under a load of about 200) stopped or held 24 of its 25 bad releases. `body-unclosed` passed, [as before](stored-samples.md#cost). None of its 11 harmless ones was held.
+The rehearsal or the comparison caught all 24, so this says little of the live judge. That still passes its own simulations of sound and bad releases, unchanged.
 
 ## What no fix can reach
 

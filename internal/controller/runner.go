@@ -153,7 +153,7 @@ func (r *runner) pass() time.Duration {
 		r.stop()
 		return 0
 	}
-	if wait := o.Gathering(); wait > 0 {
+	if wait := max(o.Gathering(), o.Batching()); wait > 0 {
 		return wait
 	}
 	if newest := current.Value.Newest().Number; newest != r.masked {

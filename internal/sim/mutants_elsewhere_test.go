@@ -19,6 +19,7 @@ func TestEachSafeguardOutsideTheSimulationIsMissed(t *testing.T) {
 		{removal{"probing for the ETag of a read", "err == nil &&", "false &&"}, "base/record", "TestAStoreThatGivesNoETagFailsTheProbe"},
 		{removal{"leaving the process of a copied record alone", "n.home.isOriginal(n.saved)", "true"}, "supervisor", "TestASupervisorInACopiedDirectoryLeavesTheOriginalsNodesAlone"},
 		{removal{"no flood from a node that serves nothing", "n.reportsRanges()", "n.Holds()"}, "controller/observe", "TestOnlyANodeThatServesShowsThatItsReleaseLags"},
+		{removal{"no flood without bytes", "o.Now; report.Storage.FallenBehind", "o.Now; true"}, "controller/observe", "TestLagIsAFloodOnlyIfWritesCauseIt"},
 		{removal{"checking an order before its method", "n.CheckOrder(o.head())", "error(nil)"}, "protocol/control", "TestARefusedOrderNeverReachesItsMethod"},
 		{removal{"the faults of a release that was rolled back excuse only the rollback", "&& !rollsBack:", "&& false:"}, "protocol/evidence", "TestTheFaultsOfAReleaseThatWasRolledBackExcuseOnlyTheRollback"},
 		{removal{"checking the epoch of any call", "rpc.CheckLeader(n.checkEpoch, operations)", "operations"}, "node", "TestADeposedLeadersCallsHaveNoEffect"},

@@ -14,6 +14,8 @@ import (
 
 var stepNodes = flag.Int("step-nodes", 0, "measure rollouts of so many `nodes` in simulated time, as in journal/rolling-evidence.md")
 
+var stepBack = flag.Bool("step-back", false, "with -step-nodes, also measure a rollback")
+
 // fullSize serves a fleet on a network like that of the real machines. Their reports take 3 ms longer than
 // other calls on average, so that the slowest of 180 takes about 20 ms. The store takes what latency draws.
 func (b *testbed) fullSize(nodes int, rollout string, latency func(*rand.Rand) time.Duration) {
@@ -84,7 +86,9 @@ func TestMeasureSteps(t *testing.T) {
 					t.Logf("%s: %s\n%s\n%s\n%d reports, %.1f MB with their questions",
 						trace.Took().Round(time.Millisecond), trace.Phases, trace.MeanStep(), trace.Slowest[0], reports, float64(bytes)/1e6)
 				})
-				t.Log("steps of", widths())
+				if t.Log("steps of", widths()); !*stepBack {
+					return
+				}
 				b.Run(time.Second)
 				b.rollBack()
 				b.awaitEnd(10 * time.Minute)

@@ -44,8 +44,11 @@ type Fleet struct {
 	replacing bool
 	// unstartable has the answers of CannotStart.
 	unstartable map[int]bool
-	hosts       map[string]*Host
-	nodes       map[string]*Node
+	// heirs names the node that the claim gives all of another's ranges to, and givers those from which it gives a node any.
+	givers map[string][]string
+	heirs  map[string]string
+	hosts  map[string]*Host
+	nodes  map[string]*Node
 }
 
 // Of diagnoses a fleet. Widespread is that of the last diagnosis.
@@ -54,6 +57,12 @@ func Of(o *observe.Fleet, widespread time.Duration) *Fleet {
 		Fleet: o, Hosts: make([]Host, len(o.Hosts)), Nodes: make([]*Node, len(o.Nodes)), Widespread: widespread, Newest: o.Record.Newest(),
 		Charges: o.Losses.Charges(o.Now, o.Deployed, o.Ready),
 		hosts:   make(map[string]*Host, len(o.Hosts)), nodes: make(map[string]*Node, len(o.Nodes)),
+	}
+	d.heirs, d.givers = map[string]string{}, map[string][]string{}
+	for _, t := range o.Record.Progress.Transfers() {
+		if d.givers[t.To] = append(d.givers[t.To], t.From); len(t.Ranges) == 0 {
+			d.heirs[t.From] = t.To
+		}
 	}
 	d.replacing = !o.Record.PausedAtNewest() && o.Record.Progress.Verdict(d.Newest.Number) == ""
 	for i, h := range o.Hosts {
@@ -98,8 +107,14 @@ func Of(o *observe.Fleet, widespread time.Duration) *Fleet {
 	d.Unsaved = d.Holders.Any((*Node).Storeless)
 	d.StoreInDoubt = d.Unsaved && d.mostHostsStoreless()
 	d.LeavesLag, d.LeavesFlood = d.leaves(o.Lagged), d.leaves(o.Flooded)
+	taskNodes := map[string]bool{}
+	for _, h := range d.Holders {
+		for _, name := range h.Said().TaskNodes {
+			taskNodes[name] = true
+		}
+	}
 	for _, n := range d.Nodes {
-		n.namedForTasks = n.Report == nil && !n.Launching && d.Holders.Any(func(h *Node) bool { return slices.Contains(h.Said().TaskNodes, n.Name) })
+		n.namedForTasks = n.Report == nil && !n.Launching && taskNodes[n.Name]
 		n.State, n.Symptom = d.state(n)
 		n.ShutOut, n.Evicted = d.shutOut(n), d.evicts(n)
 	}

@@ -180,9 +180,9 @@ func (d *Fleet) emptySymptom(n *Node) Symptom {
 	case d.longUnreached(n) && !n.Moved():
 		return Symptom{Why: d.Gateways.Complainer(n.Node) + " cannot reach it", Cause: blame.Unreachable}
 	}
-	for _, t := range d.Record.Progress.Transfers() {
-		if from := d.Node(t.From); t.To == n.Name && from != nil && from.cannotHand() {
-			return Symptom{Why: t.From + " cannot hand its cells to it", Cause: blame.Isolated}
+	for _, giver := range d.givers[n.Name] {
+		if from := d.Node(giver); from != nil && from.cannotHand() {
+			return Symptom{Why: giver + " cannot hand its cells to it", Cause: blame.Isolated}
 		}
 	}
 	for _, c := range n.Copies {

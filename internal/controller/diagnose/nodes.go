@@ -99,9 +99,8 @@ func (d *Fleet) Isolated(n *Node) bool {
 
 // Leaving reports whether the claimed step is emptying a node.
 func (d *Fleet) Leaving(n *Node) bool {
-	return slices.ContainsFunc(d.Record.Progress.Transfers(), func(t fleet.Transfer) bool {
-		return t.From == n.Name && len(t.Ranges) == 0 && d.Running(t.To) != nil
-	})
+	heir, claimed := d.heirs[n.Name]
+	return claimed && d.Running(heir) != nil
 }
 
 // Expiring reports whether a node is well and must yet be replaced: its credentials for the store are about to lapse, or it has asked for that.

@@ -137,7 +137,10 @@ type Fleet struct {
 	unheard map[*Node]bool
 	// gathering is when they were first asked, if that was since the last Survey.
 	gathering time.Duration
-	news      News
+	// planned is the time of that Survey, and allHeard says that the last of them has answered since.
+	planned  time.Duration
+	allHeard bool
+	news     News
 }
 
 // News is what the runner has to pass on.
@@ -239,6 +242,7 @@ func (o *Fleet) Recorded(after fleet.Fleet) {
 // Survey takes in the hosts, and whether all have had their chance to answer. It ends a round of observing.
 func (o *Fleet) Survey(hosts []Host, allTried bool) {
 	o.Hosts, o.Coverage, o.gathering = hosts, o.ledger.describe(), 0
+	o.planned, o.allHeard = o.Now, false
 	if !o.Surveyed {
 		o.minute.began = o.Wall
 	}

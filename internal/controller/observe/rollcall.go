@@ -103,5 +103,7 @@ func (o *Fleet) confirms(n *Node, nonce uint64, a rollcall.Answer) bool {
 func (o *Fleet) heard(n *Node) bool {
 	awaited := o.unheard[n]
 	delete(o.unheard, n)
-	return awaited && len(o.unheard) == 0
+	last := awaited && len(o.unheard) == 0
+	o.allHeard = o.allHeard || last
+	return last
 }

@@ -17,6 +17,14 @@ type Step struct {
 	began time.Duration
 }
 
+// Batching returns how much longer a large fleet's plan should wait for more news. The end of a step, and the last answer after it, wait for none.
+func (o *Fleet) Batching() time.Duration {
+	if o.gathering != 0 || o.allHeard {
+		return 0
+	}
+	return o.planned + min(time.Duration(len(o.Nodes)-timing.PlanNodes)*timing.PlanPerNode, timing.BusyTick) - o.Now
+}
+
 // hear takes in a node's report.
 func (s *Step) hear(n *Node, storage *control.Storage) {
 	if times := storage.Handoff; times != nil && n.giving {

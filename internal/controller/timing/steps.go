@@ -19,3 +19,7 @@ const (
 	// They leave one of EarlyRoomParts of a host's memory and places to repairs.
 	EarlyRoomParts = 4
 )
+
+// A plan looks at every node, and each node's start, copy and exit asks for one. So plans are PlanPerNode apart for each node
+// beyond PlanNodes, up to BusyTick. That keeps the leader's work in proportion to the fleet.
+const PlanPerNode, PlanNodes = 50 * time.Microsecond, 64

@@ -97,6 +97,7 @@ when it was written. [The manual](../README.md#documentation) describes the prod
 | [A roll call by host](roll-call.md) | [a-leader-of-1000-nodes](a-leader-of-1000-nodes.md) |
 | [Halving the rollout, on real machines](halving-the-rollout.md) | [wide-steps](wide-steps.md), [full-size-on-https](full-size-on-https.md) |
 | [What bounds a wide step](wide-steps.md) |  |
+| [Paced steps](paced-steps.md) |  |
 | [A rollout traces itself](rollout-trace.md) |  |
 | [A rollout on a busy machine](busy-machine.md) |  |
 | [Fleets take turns to start nodes](turns-to-start.md) |  |

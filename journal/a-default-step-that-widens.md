@@ -61,7 +61,7 @@ Nothing has run with this default on many machines.
 
 ## Decision
 
-It was built in 35340b76, where the commands above run, and then taken out. The default stays `0.5%`.
+It was built in 35340b76, where the commands above run, and then taken out. The default stayed `0.5%`, until [paced steps](paced-steps.md).
 
 Four seconds of a rollout that nobody notices are worth less than what they cost here. At full size p99.9 is already about 100 ms, so a tail that more than doubles would lie near the limit of 250, and no run could show on which side.
 Nor should a default give a bad release more cells in order to meet a target for time. An operator who wants that trade can write `step: 2.5%` or `auto`. So the targets of 23, 8 and 30 s stay missed.

@@ -115,8 +115,8 @@ func TestMeasureALateFault(t *testing.T) {
 		t.Skip("needs -step-nodes")
 	}
 	for _, step := range []string{"0.5%", "auto"} {
-		for _, after := range []time.Duration{8, 9, 10, 11, 12, 15, 20} {
-			t.Run(fmt.Sprintf("%s/%ds", step, int(after)), func(t *testing.T) {
+		for _, after := range []int{9, 10, 11, 12, 15, 20} {
+			t.Run(fmt.Sprintf("%s/%ds", step, after), func(t *testing.T) {
 				quietScenario(t, *stepNodes/9, func(b *testbed) {
 					b.fullSize(*stepNodes, "step: "+step, fastStore)
 					b.deploy("good2", fleet.Options{})
@@ -125,7 +125,7 @@ func TestMeasureALateFault(t *testing.T) {
 						for _, n := range b.holders() {
 							if n.digest == "good2" && since[n] == 0 {
 								since[n] = b.Now()
-							} else if n.digest == "good2" && b.Now()-since[n] >= after*time.Second {
+							} else if n.digest == "good2" && b.Now()-since[n] >= time.Duration(after)*time.Second {
 								b.set(func() { n.program = failing })
 							}
 						}

@@ -48,8 +48,8 @@ func TestByDefaultNoFleetTakesMoreThan200Steps(t *testing.T) {
 }
 
 func TestAStepsWidthFollowsHowLongTheLastKeptItsRangesClosed(t *testing.T) {
-	closed := func(nodes int, ms time.Duration) []time.Duration {
-		return slices.Repeat([]time.Duration{ms * time.Millisecond}, nodes)
+	closed := func(nodes, ms int) []time.Duration {
+		return slices.Repeat([]time.Duration{time.Duration(ms) * time.Millisecond}, nodes)
 	}
 	for name, c := range map[string]struct {
 		step observe.Step

@@ -88,7 +88,7 @@ The end of a step, and the last answer after it, are planned on at once. These a
 | before | | 12.1 | |
 | paced, and in batches | 0.62 | 2.8 | 8.2 |
 
-Pacing alone gained nothing: with a rollback added, 400 nodes took 22.3 s. Four searches in a plan also grew with the width of a step times the fleet, or with its square: for a spare to borrow, for a node's giver, its heir, and its tasks' holder.
+With paced steps alone, and a rollback added, 400 nodes took 22.3 s. Four searches in a plan also grew with the width of a step times the fleet, or with its square: for a spare to borrow, for a node's giver, its heir, and its tasks' holder.
 `BenchmarkAPlanAmidWideSteps` took 1.6, 12 and 103 ms for 200, 1,000 and 5,000 nodes with only the heir's mended, and 2.0, 13 and 49 ms with all four, on the same busy machine.
 
 No whole rollout of 5,000 nodes was simulated, since the simulation's own audits read every lease at each handoff. Two designs were not built. Counts that are kept up to date as reports come would make a plan cheaper than 10 µs a node,

@@ -44,3 +44,19 @@ func TestTheDashboardOffersTheProgramWhenOnlySecretsHaveChangedSince(t *testing.
 		t.Errorf("it offers release %d: %q", d.RollbackTarget, d.RollbackChanges)
 	}
 }
+
+func TestAnUncountedUndoNamesTheReleasesUnlessThereIsNoHistory(t *testing.T) {
+	w := newWorld(t)
+	w.apply("name: notes\nenv: {MODE: new}")
+	w.complete("notes")
+	receipt, err := send(w, Rollback, 0)(w.seen())
+	w.must(err)
+	query := UndoQuery{Ref: Ref{"notes"}, Rollback: receipt.Release, Uncounted: true}
+	if undo, err := PlanUndo.Call(t.Context(), w.client, query); err != nil || undo.Cells != nil || undo.Scope.BeforeRelease != 2 || undo.Scope.Through != 2 {
+		t.Errorf("got %+v, %v", undo, err)
+	}
+	w.apply("name: notes\nhistory: 0s")
+	if _, err := PlanUndo.Call(t.Context(), w.client, query); err == nil || !strings.Contains(err.Error(), "keeps none") {
+		t.Errorf("with no history: %v", err)
+	}
+}

@@ -14,7 +14,7 @@ It at most doubles or halves. It halves after a failed handoff, a node's lag or 
 
 | | begins at | narrowest | widest |
 | --- | --- | --- | --- |
-| a deploy | 0.5% | 0.5% | a tenth, one node of each host, as many as have moved, and one for each `minRequests` served |
+| a deploy | 0.5% | 0.5% | a tenth, one node of each host, and as many as have moved, once it has served `minRequests` |
 | `--replace-hosts` | 0.5% | 0.5% | 0.5% |
 | a rollback | a tenth | 0.5% | one of each host, but at least a tenth and at most a quarter |
 | one from a release that is judged bad or cannot run | a quarter | a tenth | a quarter |
@@ -28,6 +28,7 @@ Steps also widen between stages, as those of the old `auto` did. The next stage 
 | The store's time from the leader's own calls | A prototype took twice the fastest step. A rollback begins wide, so an overloaded first step would excuse all that follow. |
 | A slow step halves the width that it was allowed | The prototype halved the number that had moved. The slow host's successor is often the only one ready, which would take 18 to 1. |
 | At most a tenth | The old `auto` stopped at 32 nodes. The steps of 5,000 nodes would be 156, each with a roll call of all. |
+| No bound by requests served | The old `auto` moved one node for each `minRequests`, and we first kept that. Counts come only with polls, which quick steps outrun: 20 real nodes then took 19 or 20 steps. Failures come with each roll call. The simulated figures below still had that bound. |
 | One node of each host | One host a step puts all the work on that host. Not built. |
 
 **A flood** used to be any lag of a second in the last ten. A starved rollback then probably moved every node at once, with a p99.9 of 5.9 s where five others had at most 1.1.

@@ -69,7 +69,7 @@ func hurries(f *diagnose.Fleet) bool {
 	return f.Newest.SkipsStops() && (f.LeavesFlood || f.Holders.Any(func(n *node) bool { return f.Failing(n.Release) }))
 }
 
-// width is how many nodes' cells the next step may move. One that widens moves no more than have moved, or than there is evidence for.
+// width is how many nodes' cells the next step may move. A deploy's widens only once its release is proven, and to no more than have moved.
 func (s *State) width() int {
 	f, least := s.f, narrowest(s.f)
 	switch {
@@ -83,8 +83,7 @@ func (s *State) width() int {
 	case s.finding.Outcome != judge.Good:
 		return least
 	}
-	proofs := f.Tallies[s.Release].All.Requests / uint64(cmp.Or(f.Record.Spec.Rollout.Thresholds.MinRequests, 1))
-	return max(least, min(f.Holders.Count(f.IsNew), int(min(proofs, uint64(s.Memo.Window.Next)))))
+	return max(least, min(f.Holders.Count(f.IsNew), s.Memo.Window.Next))
 }
 
 // firstWidth is where the Window begins.

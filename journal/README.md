@@ -131,7 +131,7 @@ when it was written. [The manual](../README.md#documentation) describes the prod
 | [A rehearsal has the fleet's budget](rehearsal-budget.md) |  |
 | [One trial for each schema](one-trial-for-each-schema.md) |  |
 | [Comparing a new release with the old one](comparison.md) |  |
-| [Stored samples](stored-samples.md) |  |
+| [Stored samples](stored-samples.md) | [rules-for-the-comparison](rules-for-the-comparison.md) |
 | [Telling a difference from noise](comparison-noise.md) | [words-of-a-program](words-of-a-program.md) |
 | [Naming routes and keys without users' values](words-of-a-program.md) |  |
 | [A difference waits for a person](differences.md) |  |

@@ -5,6 +5,7 @@ import (
 	"context"
 	"slices"
 	"strings"
+	"time"
 
 	"sluice.dev/sluice/internal/node/question"
 	"sluice.dev/sluice/internal/node/request"
@@ -65,6 +66,7 @@ func (p *replay) planSequence(ctx context.Context, all results, seen compare.Obs
 
 // compareSequence counts only what fresh processes show too, since the set's may remember other states of the cell.
 func (p *replay) compareSequence(ctx context.Context, reads []sample, shown map[compare.Spot]bool) (compare.Observation, error) {
+	defer func(began time.Time) { p.inSequence += time.Since(began) }(time.Now())
 	seen, err := p.runSequence(ctx, p.trio, reads)
 	if err != nil || !slices.ContainsFunc(seen.Differing(), func(at compare.Spot) bool { return !shown[at] }) {
 		return seen, err

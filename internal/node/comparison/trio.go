@@ -36,6 +36,8 @@ type trio struct {
 	// sample is the present one, with its trial. observed has its runs that were last counted.
 	sample   *sample
 	observed results
+	// inSequence is the time that it has spent between reads.
+	inSequence time.Duration
 }
 
 func newTrio(r *round) *trio {
@@ -141,6 +143,7 @@ func (t *trio) compare(ctx context.Context, kept *sample) (cellBytes int, skip c
 		s, unfetched = *kept, compare.NoSample
 	}
 	t.sample, t.observed, t.answers = &s, results{}, s.answers(t.round.service.Ask)
+	t.inSequence = 0
 	switch {
 	case unfetched != "":
 		skip, err = t.settle(kept, kept.shownRoute(), kept.served, func() (compare.Observation, error) {

@@ -89,9 +89,15 @@ In TypeScript, words that the bundler escapes are never found, so a change of th
 
 A cache that a write fails to clear shows in no single event. Once in each set, each route that writes is now run between three reads, in each process. The reads are other cells', sent in the write's name, since a busy node seldom has both of one cell.
 A read is `stale` if it answers after the write as the old release did before, and that now answers otherwise. Any difference after the write would have been simpler, but would hold a release again on the write's route when its read's had been accepted.
-It costs 21 trials for each route that writes.
+It costs 21 trials for each route that writes. At first those were charged to the route, which cost it its other samples' turns. Sequences now share a tenth of a round's time, so a starved host runs only some.
 
 **Not built:** several cells at once. A sealed process lays calls, goroutines and attempts at the network to the one trial that is running, so that needs a kind of trial of its own. The canary is still the first to meet a race.
+
+## The development set
+
+One run (2 nodes, 200 cells, 150 requests a second, at a load of about 200 on 32 cores) stopped or held 23 of its 25 bad releases, and none of the 11 harmless ones. `body-unclosed` passed as always, and so did `strict-postcode`.
+That one shows in two of seven requests of a rare route, and only three to nine of those were compared. Run by itself at 400 requests a second, it was held in 3 of 4 runs before these changes, in 2 of 4 after them, and in 3 of 6 once sequences were no longer charged to their route.
+So few runs cannot tell whether it has become worse. The bound on the sequences' time came after them.
 
 ## Three rows that are limits
 

@@ -263,7 +263,9 @@ func (r *round) takeTurn(ctx context.Context) (err error) {
 		}
 		began := time.Now()
 		cellBytes, skip, err := r.trio.compare(ctx, next)
-		began = began.Add(r.trio.inSequence) // It must not cost a route the turns of its other samples.
+		// A sequence must not cost a route the turns of its other samples.
+		began = began.Add(r.trio.inSequence)
+		r.charge(turn.Spent, time.Now().Add(-r.trio.inSequence), sequencing)
 		if own := account(next.route, next.served); err == nil && !skip.SaysNothing() { // Otherwise the route has yet to have its trial.
 			if r.spent[own] == 0 && began.Before(r.until) { // A slow route's first trial must not use up the others' time.
 				r.until = r.until.Add(max(time.Since(began)-max(r.order.For/4, overtime), 0))

@@ -22,6 +22,8 @@ const (
 	sequenceReads = 3
 	// sequenced, with a route's name after it, is the ledger's account which says that the route has had its sequence.
 	sequenced = "(sequenced) "
+	// sequencing is the account of all sequences. No more begin once they have had a tenth of a round's time.
+	sequencing = "(sequencing)"
 )
 
 // readsAround returns requests of other routes in the name of a write, those whose paths begin as its own does first.
@@ -58,7 +60,7 @@ func (p *replay) planSequence(ctx context.Context, all results, seen compare.Obs
 		return nil, nil
 	}
 	reads := p.round.service.samples.readsAround(s)
-	if reads == nil {
+	if reads == nil || p.round.spent[sequencing] > (p.round.order.For+p.round.order.Extra)/10 {
 		return nil, nil
 	}
 	return reads, p.tellSet(ctx, sequenced+s.route)

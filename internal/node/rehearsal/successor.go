@@ -3,7 +3,6 @@ package rehearsal
 import (
 	"bytes"
 	"context"
-	"encoding/gob"
 	"errors"
 	"fmt"
 	"io"
@@ -16,6 +15,7 @@ import (
 	"github.com/cespare/xxhash/v2"
 
 	"sluice.dev/sluice/internal/base/codec"
+	"sluice.dev/sluice/internal/base/gobs"
 	"sluice.dev/sluice/internal/base/hostcpu"
 	"sluice.dev/sluice/internal/base/rpc"
 	"sluice.dev/sluice/internal/node/app"
@@ -130,7 +130,7 @@ func (svc *Service) mustBe(name string) error {
 // serveTrials sends each result before it begins the next trial, so that the holder can tell which one killed it.
 func (svc *Service) serveTrials(w http.ResponseWriter, r *http.Request) {
 	var b batch
-	err := gob.NewDecoder(r.Body).Decode(&b)
+	err := gobs.NewDecoder(r.Body).Decode(&b)
 	if err == nil {
 		err = svc.mustBe(b.To)
 	}
@@ -138,7 +138,7 @@ func (svc *Service) serveTrials(w http.ResponseWriter, r *http.Request) {
 		rpc.Fail(w, err)
 		return
 	}
-	results, stream := gob.NewEncoder(w), http.NewResponseController(w)
+	results, stream := gobs.NewEncoder(w), http.NewResponseController(w)
 	for _, t := range b.Trials {
 		if stream.Flush() != nil || results.Encode(svc.performFor(r.Context(), t)) != nil {
 			return // The holder has gone.
@@ -177,7 +177,7 @@ var errDied = errors.New("its process ended")
 // try returns the results of as many trials as came to an end.
 func (s successor) try(ctx context.Context, trials ...trial) (results []result, _ error) {
 	var request bytes.Buffer
-	if err := gob.NewEncoder(&request).Encode(batch{s.Name, trials}); err != nil {
+	if err := gobs.NewEncoder(&request).Encode(batch{s.Name, trials}); err != nil {
 		return nil, err
 	}
 	// The error cannot tell whether the trials set out: once ctx has ended, it is that of whichever call ended it.
@@ -194,7 +194,7 @@ func (s successor) try(ctx context.Context, trials ...trial) (results []result, 
 		return nil, err
 	}
 	defer body.Close()
-	for stream := gob.NewDecoder(body); len(results) < len(trials); {
+	for stream := gobs.NewDecoder(body); len(results) < len(trials); {
 		var r result
 		if err := stream.Decode(&r); err != nil && s.gone(context.WithoutCancel(ctx)) {
 			return results, errDied

@@ -5,10 +5,10 @@ import (
 	"crypto/tls"
 	"log/slog"
 	"net"
-	"regexp"
 	"strings"
 
 	"sluice.dev/sluice/internal/base/direct"
+	"sluice.dev/sluice/internal/base/lazy"
 )
 
 // Knock is Dial to a server that may have any key. It only shows that the server can be reached: send nothing on the connection.
@@ -27,13 +27,13 @@ func (c Credentials) Knock(ctx context.Context, addr string) (net.Conn, error) {
 
 // hungUp matches what net/http logs when a connection ends during its handshake. A caller that no longer needs
 // a connection does that, and so do a probe of the port and a server that stops.
-var hungUp = regexp.MustCompile(`^http: TLS handshake error .*(EOF|connection reset by peer|broken pipe|use of closed network connection)$`)
+var hungUp = lazy.Regexp(`^http: TLS handshake error .*(EOF|connection reset by peer|broken pipe|use of closed network connection)$`)
 
 // serverLog takes the lines of an http.Server's ErrorLog.
 type serverLog struct{}
 
 func (serverLog) Write(p []byte) (int, error) {
-	if line := strings.TrimSpace(string(p)); hungUp.MatchString(line) {
+	if line := strings.TrimSpace(string(p)); hungUp().MatchString(line) {
 		slog.Debug(line)
 	} else {
 		slog.Warn(line)

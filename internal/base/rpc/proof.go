@@ -6,13 +6,14 @@ import (
 	"fmt"
 	"io"
 	"net/http"
-	"regexp"
 	"slices"
 	"strings"
 	"sync"
 	"time"
 
 	"golang.org/x/sync/singleflight"
+
+	"sluice.dev/sluice/internal/base/lazy"
 )
 
 // A cluster that is started from a copy of another's store has all of that one's secrets and
@@ -40,8 +41,8 @@ const (
 var (
 	// life names this run of the program. A copy may later be found at a place where the original once was.
 	life       = rand.Text()
-	validMark  = regexp.MustCompile(`^[A-Z2-7]{26,64}$`)
-	validPlace = regexp.MustCompile(`^\w{1,64}$`)
+	validMark  = lazy.Regexp(`^[A-Z2-7]{26,64}$`)
+	validPlace = lazy.Regexp(`^\w{1,64}$`)
 	// shared has the value of sharesHeader for each of this process's places. If two proofs end together, one may have to be made again.
 	shared sync.Map
 )
@@ -53,7 +54,7 @@ func sharedWith(place string) []string {
 }
 
 func noteShared(place, other string) {
-	if known := sharedWith(place); validPlace.MatchString(other) && !slices.Contains(known, other) {
+	if known := sharedWith(place); validPlace().MatchString(other) && !slices.Contains(known, other) {
 		shared.Store(place, slices.Clip(append([]string{other}, known[:min(len(known), mostShared-1)]...)))
 	}
 }
@@ -136,7 +137,7 @@ func (c Credentials) sameStoreOnly(next http.Handler) http.Handler {
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		caller := r.Header.Get(callerHeader)
 		if r.URL.Path == proofPath {
-			if mark := r.URL.Query().Get("mark"); !validMark.MatchString(mark) {
+			if mark := r.URL.Query().Get("mark"); !validMark().MatchString(mark) {
 				http.Error(w, "that is not a mark", http.StatusBadRequest)
 			} else if found, err := c.prover.slate.Has(r.Context(), mark); err != nil {
 				Fail(w, fmt.Errorf("look for the caller's mark: %w", err))

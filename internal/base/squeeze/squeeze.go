@@ -17,19 +17,46 @@ const (
 
 var (
 	coders  = min(runtime.GOMAXPROCS(0), mostCoders)
-	encoder = newEncoder()
+	encoder = newEncoders()
 	// hasty has coders of its own, which no background work keeps busy.
-	hasty = newEncoder()
+	hasty = newEncoders()
 )
 
+// encoders lends up to coders of them. Each takes 300 KiB, so the next is made only when one more has been needed.
+type encoders struct{ idle, fresh chan *zstd.Encoder }
+
+func newEncoders() encoders {
+	all := encoders{idle: make(chan *zstd.Encoder, coders), fresh: make(chan *zstd.Encoder)}
+	go func() { // A caller may be inside a testing/synctest bubble, where an encoder must not make its channel.
+		for range coders {
+			all.fresh <- newEncoder()
+		}
+	}()
+	return all
+}
+
+// EncodeAll is that of zstd.Encoder.
+func (all encoders) EncodeAll(raw, to []byte) []byte {
+	var e *zstd.Encoder
+	select {
+	case e = <-all.idle:
+	default:
+		select {
+		case e = <-all.idle:
+		case e = <-all.fresh:
+		}
+	}
+	defer func() { all.idle <- e }()
+	return e.EncodeAll(raw, to)
+}
+
 func newEncoder() *zstd.Encoder {
-	e, err := zstd.NewWriter(nil, zstd.WithEncoderLevel(zstd.SpeedFastest), zstd.WithEncoderConcurrency(coders),
+	e, err := zstd.NewWriter(nil, zstd.WithEncoderLevel(zstd.SpeedFastest), zstd.WithEncoderConcurrency(1),
 		zstd.WithEncoderCRC(false), zstd.WithWindowSize(window), zstd.WithAllLitEntropyCompression(true))
 	if err != nil {
 		panic(err)
 	}
-	// The encoder makes its channel at first use, which must not be inside a testing/synctest bubble.
-	e.EncodeAll([]byte{0}, nil)
+	e.EncodeAll([]byte{0}, nil) // It makes its channel at first use.
 	return e
 }
 

@@ -4,19 +4,19 @@ import (
 	"cmp"
 	"fmt"
 	"maps"
-	"regexp"
 	"slices"
 	"strings"
 	"time"
 
+	"sluice.dev/sluice/internal/base/lazy"
 	"sluice.dev/sluice/internal/protocol/launch"
 	"sluice.dev/sluice/internal/protocol/outbound"
 )
 
 var (
 	// A name is one label of a host name.
-	namePattern    = regexp.MustCompile(`^[a-z0-9]([a-z0-9-]{0,61}[a-z0-9])?$`)
-	envNamePattern = regexp.MustCompile(`^[A-Za-z_][A-Za-z0-9_]*$`)
+	namePattern    = lazy.Regexp(`^[a-z0-9]([a-z0-9-]{0,61}[a-z0-9])?$`)
+	envNamePattern = lazy.Regexp(`^[A-Za-z_][A-Za-z0-9_]*$`)
 )
 
 const nameRule = "want 1 to 63 lower-case letters, digits and hyphens, with no hyphen at either end"
@@ -29,7 +29,7 @@ const maxCellBytes Bytes = 16 << 30
 
 // CheckName reports why name cannot be that of a fleet, a preview within its fleet, or a token.
 func CheckName(name string) error {
-	if !namePattern.MatchString(name) {
+	if !namePattern().MatchString(name) {
 		return invalid("%q is not a valid name: %s", name, nameRule)
 	}
 	return nil
@@ -49,7 +49,7 @@ func (f File) problem() (key, problem string) {
 	rollout, judge, scale, previews, limits := f.Rollout, f.Rollout.Thresholds, f.Autoscale, f.Previews, f.Limits
 	rules := []rule{
 		{"name", f.Name != "", "the fleet needs a name"},
-		{"name", namePattern.MatchString(f.Name), nameRule},
+		{"name", namePattern().MatchString(f.Name), nameRule},
 		{"nodes.min", f.Nodes.Min >= 1, "want at least 1"},
 		{"nodes.max", f.Nodes.Max >= f.Nodes.Min, fmt.Sprintf("want at least nodes.min, which is %d", f.Nodes.Min)},
 		{"nodes.max", f.Nodes.Max <= MaxNodes, fmt.Sprintf("want at most %d", MaxNodes)},
@@ -123,7 +123,7 @@ func (f File) problem() (key, problem string) {
 // envProblem never quotes the value, which may be a secret.
 func envProblem(name, value string) string {
 	switch {
-	case !envNamePattern.MatchString(name):
+	case !envNamePattern().MatchString(name):
 		return "want a name of letters, digits and underscores that does not begin with a digit"
 	case strings.HasPrefix(name, "SLUICE_"):
 		return "names that begin with SLUICE_ are reserved"

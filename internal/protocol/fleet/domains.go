@@ -1,11 +1,11 @@
 package fleet
 
 import (
-	"regexp"
 	"slices"
 	"strings"
 	"time"
 
+	"sluice.dev/sluice/internal/base/lazy"
 	"sluice.dev/sluice/internal/protocol/address"
 )
 
@@ -22,11 +22,11 @@ const (
 	maxDomainBytes = 253
 )
 
-var domainPattern = regexp.MustCompile(`^([a-z0-9]([a-z0-9-]{0,61}[a-z0-9])?\.)+[a-z]([a-z0-9-]{0,61}[a-z0-9])?$`)
+var domainPattern = lazy.Regexp(`^([a-z0-9]([a-z0-9-]{0,61}[a-z0-9])?\.)+[a-z]([a-z0-9-]{0,61}[a-z0-9])?$`)
 
 // IsDomain reports whether a fleet could have the host name.
 func IsDomain(name string) bool {
-	return len(name) <= maxDomainBytes && domainPattern.MatchString(name)
+	return len(name) <= maxDomainBytes && domainPattern().MatchString(name)
 }
 
 // domainProblem says what is wrong with one of a fleet file's domains, if anything.

@@ -31,10 +31,10 @@ type Name struct {
 	Relay string `json:"relay"`
 }
 
-var validID = regexp.MustCompile(`^[A-Za-z0-9-]{1,64}$`)
+var validID = regexp.MustCompile(`^[A-Za-z0-9-]+$`)
 
 // ValidID reports whether id can be a lane's.
-func ValidID(id string) bool { return validID.MatchString(id) }
+func ValidID(id string) bool { return len(id) <= 64 && validID.MatchString(id) }
 
 // Batch is one numbered batch of a node's log. A relay does not look inside Data.
 type Batch struct {

@@ -5,19 +5,20 @@ import (
 	"fmt"
 	"maps"
 	"path"
-	"regexp"
 	"slices"
 	"strings"
+
+	"sluice.dev/sluice/internal/base/lazy"
 )
 
 // These patterns match paths in lower case.
 var (
 	// downFile has the names that golang-migrate, sqlx, Diesel, Postgrator, yoyo and Flyway give to a file that undoes another.
-	downFile = regexp.MustCompile(`(?:^|[./])(?:down|undo|rollback)\.sql$|(?:^|/)\d+\.undo\.[^/]*$|(?:^|/)u\d[\d._]*__[^/]*$`)
+	downFile = lazy.Regexp(`(?:^|[./])(?:down|undo|rollback)\.sql$|(?:^|/)\d+\.undo\.[^/]*$|(?:^|/)u\d[\d._]*__[^/]*$`)
 	// downTwin matches a name such as 3-tags-down.sql. That undoes 3-tags-up.sql if there is one, but 4_scale_down.sql is a migration.
-	downTwin = regexp.MustCompile(`^(.*[_-])down\.sql$`)
+	downTwin = lazy.Regexp(`^(.*[_-])down\.sql$`)
 	// unrunnable has programs and templates, and the other endings that golang-migrate takes.
-	unrunnable = regexp.MustCompile(`\.(?:go|[cm]?[jt]s|py|rb|java|rs|sh|fizz|sql\.(?:txt|tmpl))$|\.up\.\w+$`)
+	unrunnable = lazy.Regexp(`\.(?:go|[cm]?[jt]s|py|rb|java|rs|sh|fizz|sql\.(?:txt|tmpl))$|\.up\.\w+$`)
 )
 
 // Folder has the files of a folder and its subfolders, by their paths. It needs the text of those for which IsRead holds.
@@ -42,7 +43,7 @@ func (f Folder) Order() ([]string, error) {
 	var picked []string
 	for _, p := range paths {
 		switch name := strings.ToLower(p); {
-		case !isSQL(p) && versionIn(p) != nil && unrunnable.MatchString(name):
+		case !isSQL(p) && versionIn(p) != nil && unrunnable().MatchString(name):
 			return nil, fmt.Errorf("%s is a migration that is not SQL, or whose name does not end with .sql, and cells would skip it", p)
 		case !isSQL(p), undoes(name, paths):
 		case strings.Contains(f[p+flywaySettings], "shouldExecute"):
@@ -64,6 +65,6 @@ func (f Folder) Order() ([]string, error) {
 }
 
 func undoes(name string, paths []string) bool {
-	twin := downTwin.FindStringSubmatch(name)
-	return downFile.MatchString(name) || twin != nil && slices.ContainsFunc(paths, func(p string) bool { return strings.EqualFold(p, twin[1]+"up.sql") })
+	twin := downTwin().FindStringSubmatch(name)
+	return downFile().MatchString(name) || twin != nil && slices.ContainsFunc(paths, func(p string) bool { return strings.EqualFold(p, twin[1]+"up.sql") })
 }

@@ -4,15 +4,16 @@ import (
 	"encoding/json"
 	"fmt"
 	"path"
-	"regexp"
 	"slices"
 	"strings"
+
+	"sluice.dev/sluice/internal/base/lazy"
 )
 
 // An index is a file in which a tool lists its migrations: Drizzle's journal, or Atlas's sums.
 const drizzleJournal, atlasSums = "meta/_journal.json", "atlas.sum"
 
-var drizzleSnapshot = regexp.MustCompile(`^(.*/)?meta/\d+_snapshot\.json$`)
+var drizzleSnapshot = lazy.Regexp(`^(.*/)?meta/\d+_snapshot\.json$`)
 
 // Indexes returns the paths that an index may have, from the folder whose migrations it lists.
 func Indexes() []string { return []string{drizzleJournal, atlasSums} }
@@ -24,7 +25,7 @@ func isIndex(file string) bool {
 // checkNoLostIndex fails for a folder of Drizzle's that has been embedded without its journal.
 func checkNoLostIndex(paths []string) error {
 	for _, p := range paths {
-		if match := drizzleSnapshot.FindStringSubmatch(p); match != nil {
+		if match := drizzleSnapshot().FindStringSubmatch(p); match != nil {
 			return fmt.Errorf("%s is missing, which says what Drizzle runs: embed the folder with `//go:embed all:FOLDER`, "+
 				"since Go otherwise leaves out names that begin with _", match[1]+drizzleJournal)
 		}

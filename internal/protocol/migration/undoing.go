@@ -2,9 +2,10 @@ package migration
 
 import (
 	"cmp"
-	"regexp"
 	"slices"
 	"strings"
+
+	"sluice.dev/sluice/internal/base/lazy"
 )
 
 // This file finds SQL that undoes a migration under a comment that is no tool's marker. The patterns match a comment's text: see textOf.
@@ -13,22 +14,22 @@ const undoWords = `(roll(s|ed|ing)?( it| this)?[ _-]?back|undo(es|ing)?|revert(s
 
 var (
 	// downHeading is a marker to some tools, and to others a remark, as above a row for the direction "down".
-	downHeading = regexp.MustCompile(`^\W*((migrate|migration)\W+)?(down|downs|downgrade)(\W+(migration|script|undo|rollback|revert))*(\W*$| ?[(:])` +
+	downHeading = lazy.Regexp(`^\W*((migrate|migration)\W+)?(down|downs|downgrade)(\W+(migration|script|undo|rollback|revert))*(\W*$| ?[(:])` +
 		`|^(\w+: )?\S*(\.down|/down|\.undo|\.rollback)\.sql$|^(\w+: )?u\d[\d._]*__\S+\.sql$`)
 	// upWord finds what any other tool's two markers differ in.
-	upWord = regexp.MustCompile(`\bup(s|grade)?\b`)
+	upWord = lazy.Regexp(`\bup(s|grade)?\b`)
 	// undoHeading is as doubtful after some SQL. At the top of a file it is the title of a migration that reverts an earlier one.
-	undoHeading = regexp.MustCompile(`^\W*((how )?to |for |on )?` + undoWords + `(\W*$| ?[(:,]| - | (this|it|the above)\b)` +
+	undoHeading = lazy.Regexp(`^\W*((how )?to |for |on )?` + undoWords + `(\W*$| ?[(:,]| - | (this|it|the above)\b)` +
 		`|\b(down|` + undoWords + `)[ _-](migration|script|section|part|sql|statement)s?\b`)
 	// undoMention may well be about something else, such as an editor's undo log. So it counts only if SQL that destroys follows.
-	undoMention = regexp.MustCompile(`(\b|_)` + undoWords + `(\b|_)|^\W*down(\b|_)|(\b|_)down(\W*$| ?[(:,])`)
+	undoMention = lazy.Regexp(`(\b|_)` + undoWords + `(\b|_)|^\W*down(\b|_)|(\b|_)down(\W*$| ?[(:,])`)
 )
 
 // noteHeading has doubts about a comment that stands between two statements, and may begin a Down part.
 func (r *upReader) noteHeading(comment string) {
 	text := textOf(comment)
-	if upWord.MatchString(text) {
-		r.downTwins[upWord.ReplaceAllString(text, "down$1")] = true
+	if upWord().MatchString(text) {
+		r.downTwins[upWord().ReplaceAllString(text, "down$1")] = true
 	}
 	if r.last != "" && r.last != ";" {
 		return
@@ -36,9 +37,9 @@ func (r *upReader) noteHeading(comment string) {
 	const why = "seems to begin SQL that undoes a migration: write `-- migrate:down` there to skip that SQL, " +
 		"or delete the comment if that SQL is meant to run, or if cells have already run it"
 	switch afterSQL := r.last != ""; {
-	case r.beginsLine() && (downHeading.MatchString(text) || r.downTwins[text] || afterSQL && undoHeading.MatchString(text)):
+	case r.beginsLine() && (downHeading().MatchString(text) || r.downTwins[text] || afterSQL && undoHeading().MatchString(text)):
 		r.doubt = r.refusal(comment, why)
-	case afterSQL && undoMention.MatchString(text):
+	case afterSQL && undoMention().MatchString(text):
 		r.suspicion = r.refusal(comment, why)
 	}
 }

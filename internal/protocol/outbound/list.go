@@ -8,10 +8,11 @@ import (
 	"errors"
 	"net"
 	"net/netip"
-	"regexp"
 	"slices"
 	"strconv"
 	"strings"
+
+	"sluice.dev/sluice/internal/base/lazy"
 )
 
 const (
@@ -22,7 +23,7 @@ const (
 )
 
 // The last label begins with a letter, since some resolvers read 2130706433 or 0x7f.1 as an address.
-var namePattern = regexp.MustCompile(`^([a-z0-9_][a-z0-9_-]{0,62}\.)*[a-z][a-z0-9-]{0,62}$`)
+var namePattern = lazy.Regexp(`^([a-z0-9_][a-z0-9_-]{0,62}\.)*[a-z][a-z0-9-]{0,62}$`)
 
 // Target is a port, and a name or else an address.
 type Target struct {
@@ -44,7 +45,7 @@ func ParseTarget(text string) (Target, error) {
 		return Target{Addr: addr.Unmap(), Port: uint16(port)}, nil
 	}
 	name := strings.TrimSuffix(strings.ToLower(host), ".")
-	if len(name) > maxNameBytes || !namePattern.MatchString(name) {
+	if len(name) > maxNameBytes || !namePattern().MatchString(name) {
 		return Target{}, errShape
 	}
 	return Target{Name: name, Port: uint16(port)}, nil

@@ -9,7 +9,6 @@ import (
 	"encoding/base32"
 	"errors"
 	"fmt"
-	"regexp"
 	"slices"
 	"strings"
 	"time"
@@ -17,6 +16,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"sluice.dev/sluice/internal/base/bucket"
+	"sluice.dev/sluice/internal/base/lazy"
 	"sluice.dev/sluice/internal/base/record"
 	"sluice.dev/sluice/internal/protocol/keyspace"
 )
@@ -47,10 +47,10 @@ func KeyedID(key, cell string) ID {
 	return ID(base32.StdEncoding.EncodeToString(sum[:20]))
 }
 
-var validID = regexp.MustCompile(`^[A-Z2-7]{26,64}$`)
+var validID = lazy.Regexp(`^[A-Z2-7]{26,64}$`)
 
 // Valid reports whether NewID or KeyedID could have returned id.
-func (id ID) Valid() bool { return validID.MatchString(string(id)) }
+func (id ID) Valid() bool { return validID().MatchString(string(id)) }
 
 // Intent asks for all that a cell had until its deletion to be erased.
 type Intent struct {

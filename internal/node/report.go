@@ -62,6 +62,7 @@ func (n *Node) Report(ctx context.Context, order control.ReportOrder) (control.R
 		n.Features.Overwriter.HasConsumer.Store(*order.FeedURL != "")
 	}
 	report.Feed = n.Outflow.Report()
+	n.Timers.NoteRanges()
 	n.Timers.RetryFailed(order.RetryFailedFor)
 	hanging := n.Kernel.Hanging()
 	if order.WithEvidence {

@@ -55,6 +55,8 @@ type Box struct {
 	mirror   *mirror
 	release  int
 	suspects map[keyspace.Hash]suspect
+	// wasOver is what SetOverMemory was last told. A record that has never been written reads as false.
+	wasOver bool
 }
 
 type suspect struct {
@@ -161,7 +163,10 @@ func (b *Box) SetOverMemory(over bool) {
 	if over {
 		word = 1
 	}
-	b.put(overMemoryWord, word)
+	if over || b.wasOver { // It is set many times a second, and each change is written to the disk.
+		b.put(overMemoryWord, word)
+	}
+	b.wasOver = over
 }
 
 // Quarantine returns how much longer a cell is suspended.

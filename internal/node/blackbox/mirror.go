@@ -17,7 +17,9 @@ const (
 
 // mirror copies a box that is in memory to its file, for a death that the node's parent shares. Only its own goroutine touches the disk.
 type mirror struct {
+	// changed says that the file lags. changes gets a value when it begins to.
 	changed atomic.Bool
+	changes chan struct{}
 	logEnds chan logEnd
 	// stalled says that an answer has given up, and that no write has ended since.
 	stalled atomic.Bool
@@ -31,11 +33,10 @@ type logEnd struct {
 
 // startMirror owns the file until ctx ends.
 func startMirror(ctx context.Context, words []byte, file *os.File) *mirror {
-	m := &mirror{logEnds: make(chan logEnd, 1)}
+	m := &mirror{logEnds: make(chan logEnd, 1), changes: make(chan struct{}, 1)}
 	go func() {
 		defer file.Close()
-		tick := time.NewTicker(mirrorEvery)
-		defer tick.Stop()
+		var due <-chan time.Time
 		// A write that fails leaves an earlier record. One that is torn reads as none, and is written again.
 		for ctx.Err() == nil {
 			select {
@@ -43,11 +44,12 @@ func startMirror(ctx context.Context, words []byte, file *os.File) *mirror {
 				_, _ = file.WriteAt(end.record, 8*logWord)
 				m.stalled.Store(false)
 				close(end.saved)
-			case <-tick.C:
-				if m.changed.Swap(false) {
-					_, _ = file.WriteAt(words[:8*logWord], 0)
-					_, _ = file.WriteAt(words[8*firstSuspect:], 8*firstSuspect)
-				}
+			case <-m.changes:
+				due = time.After(mirrorEvery)
+			case <-due:
+				m.changed.Store(false)
+				_, _ = file.WriteAt(words[:8*logWord], 0)
+				_, _ = file.WriteAt(words[8*firstSuspect:], 8*firstSuspect)
 			case <-ctx.Done():
 			}
 		}
@@ -56,8 +58,11 @@ func startMirror(ctx context.Context, words []byte, file *os.File) *mirror {
 }
 
 func (m *mirror) noteChange() {
-	if m != nil && !m.changed.Load() {
-		m.changed.Store(true)
+	if m != nil && !m.changed.Load() && !m.changed.Swap(true) {
+		select {
+		case m.changes <- struct{}{}:
+		default:
+		}
 	}
 }
 

@@ -16,6 +16,9 @@ type Stats struct {
 	// lastVisit is the same without timers and tasks.
 	lastVisit atomic.Int64
 	tasks     atomic.Int64
+	// stirred gets a value when astir becomes true.
+	astir   atomic.Bool
+	stirred chan struct{}
 
 	errors, migrationFailures atomic.Uint64
 	latency                   [control.LatencyBuckets]atomic.Uint64
@@ -24,16 +27,39 @@ type Stats struct {
 	usersServed, usersFailed atomic.Uint64
 }
 
-func newStats() *Stats { return &Stats{began: time.Now()} }
+func newStats() *Stats { return &Stats{began: time.Now(), stirred: make(chan struct{}, 1)} }
 
 // Touch notes that the node is not idle.
-func (s *Stats) Touch() { s.lastActive.Store(int64(time.Since(s.began))) }
+func (s *Stats) Touch() {
+	s.lastActive.Store(int64(time.Since(s.began)))
+	s.Stir()
+}
+
+// Stir wakes the caller of Settle.
+func (s *Stats) Stir() {
+	if !s.astir.Load() && !s.astir.Swap(true) {
+		select {
+		case s.stirred <- struct{}{}:
+		default:
+		}
+	}
+}
+
+// Settle reports whether there has been no Stir since its last call, and returns a channel that tells of the next. It has one caller.
+func (s *Stats) Settle() (stirred <-chan struct{}, calm bool) {
+	select {
+	case <-s.stirred:
+	default:
+	}
+	return s.stirred, !s.astir.Swap(false)
+}
 
 // Visit is Touch for work that somebody has asked for.
 func (s *Stats) Visit() {
 	now := int64(time.Since(s.began))
 	s.lastActive.Store(now)
 	s.lastVisit.Store(now)
+	s.Stir()
 }
 
 // count adds a transaction in which the app ran.

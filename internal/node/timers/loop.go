@@ -18,8 +18,8 @@ import (
 const (
 	// Tick is how often the loop looks for timers that are due.
 	Tick = 50 * time.Millisecond
-	// socketTicks is how often it also looks for cells that have sockets which nothing watches.
-	socketTicks = 100
+	// socketsEvery is how often it also looks for cells that have sockets which nothing watches.
+	socketsEvery = 100 * Tick
 	// maxFiring bounds the cells whose timers run at once, not counting those that have taken over a Tick.
 	maxFiring = 64
 	// maxQueued bounds the cells that are being seen to while the node has a backlog, so that a burst does not have a goroutine for each.
@@ -36,6 +36,8 @@ type Loop struct {
 	sampler kernel.Sampler
 	// retriedFor is the last release that RetryFailed was given.
 	retriedFor atomic.Int64
+	// gains is the engine's count at the last NoteRanges.
+	gains atomic.Uint64
 	// overQuota is when the storage quota last refused a timer's transaction.
 	overQuota atomic.Pointer[time.Time]
 }
@@ -50,9 +52,10 @@ func (l *Loop) Run() {
 	var busy sync.Map // the cells that are being seen to
 	var underWay atomic.Int64
 	room := make(chan struct{}, maxFiring)
-	for ticks := 1; l.tick() == nil; ticks++ {
+	for sockets := time.Now(); l.tick() == nil; l.doze() {
 		due := l.kernel.Engine.Due(l.kernel.Calendar.ForTimers().UnixMilli())
-		if ticks%socketTicks == 0 && l.kernel.App.Has(app.OnClose) {
+		if l.kernel.App.Has(app.OnClose) && time.Since(sockets) >= socketsEvery {
+			sockets = time.Now()
 			due = append(due, slices.DeleteFunc(l.kernel.Engine.OwingClose(), l.table.Watched)...)
 		}
 		for _, cell := range due {

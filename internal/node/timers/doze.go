@@ -1,0 +1,34 @@
+package timers
+
+import (
+	"time"
+
+	"sluice.dev/sluice/internal/base/clock"
+)
+
+// longestDoze is how late a dozing loop notices a step of the clock, or a timer in a range that no report has shown yet.
+// Any request, and any commit that changes a cell's next timer, wakes it at once.
+const longestDoze = 500 * time.Millisecond
+
+// doze waits while the node has nothing to do and no timer is near. A look at each Tick would be most of what an idle node costs.
+func (l *Loop) doze() {
+	k := l.kernel
+	stirred, calm := k.Stats.Settle()
+	if !calm || k.Stats.Tasks() > 0 || k.Engine.Vacant() { // A vacant node is about to get ranges.
+		return
+	}
+	if handlers, _ := k.Running.Count(); handlers > 0 {
+		return
+	}
+	// Safeguard: no doze over a timer.
+	if len(k.Engine.Due(k.Calendar.ForTimers().Add(longestDoze).UnixMilli())) == 0 {
+		_ = clock.Wait(k.Context(), k.Clock, longestDoze-Tick, stirred) // The tick that follows sees the node's end.
+	}
+}
+
+// NoteRanges ends a doze if the node has gained a range since the last call.
+func (l *Loop) NoteRanges() {
+	if gains := l.kernel.Engine.Gains(); l.gains.Swap(gains) != gains {
+		l.kernel.Stats.Stir()
+	}
+}

@@ -5,9 +5,7 @@ import (
 	"errors"
 
 	"sluice.dev/sluice/internal/engine"
-	"sluice.dev/sluice/internal/node/kernel"
 	"sluice.dev/sluice/internal/node/request"
-	"sluice.dev/sluice/internal/node/sched"
 	"sluice.dev/sluice/internal/node/sealed"
 	"sluice.dev/sluice/internal/protocol/compare"
 )
@@ -25,17 +23,14 @@ func (svc *Service) load(ctx context.Context, s sample, maxBytes int64) (_ sampl
 	if skip != compare.CellUnread {
 		return s, skip
 	}
-	var present glance
-	_, proof, err := kernel.Commit(ctx, svc.kernel, sched.Background, s.trial.Cell, kernel.Job[bool]{
-		Blind: true, Observer: &present, Run: func(*kernel.Call) (bool, error) { return true, nil },
-	})
+	image, proof, err := svc.kernel.Glance(ctx, s.trial.Cell)
 	if _, moved := errors.AsType[*engine.MovedError](err); moved {
 		return s, compare.NoSample
 	}
-	if err != nil || !present.ok {
+	if err != nil {
 		return s, skip
 	}
-	s.image, s.proof, s.inherited, s.outdated = present.image, proof, false, true
+	s.image, s.proof, s.inherited, s.outdated = image, proof, false, true
 	skip = svc.read(ctx, &s, maxBytes)
 	if skip == "" && !request.IsClients(s.trial.Request) && s.trial.Task != sealed.Migrate {
 		return s, compare.NoSample
@@ -45,17 +40,6 @@ func (svc *Service) load(ctx context.Context, s sample, maxBytes int64) (_ sampl
 
 // largestCell is the size of the largest that is ever tried.
 func (svc *Service) largestCell() int64 { return max(smallCellBytes, svc.samples.maxBytes) }
-
-// glance is a kernel.Observer that keeps the image of its job's cell.
-type glance struct {
-	image engine.Image
-	ok    bool
-}
-
-func (g *glance) BeforeCommit(_ *kernel.Call, txn engine.Txn, _ *engine.Change) func(any, engine.Proof) {
-	g.image, g.ok = txn.Image()
-	return nil
-}
 
 // read gives a sample's trial the bytes of its image.
 func (svc *Service) read(ctx context.Context, s *sample, maxBytes int64) compare.Skip {

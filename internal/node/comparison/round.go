@@ -35,6 +35,8 @@ type round struct {
 	ended   chan struct{}
 	// ordered is when the order first came, began when all three processes had started, and until when the round stops beginning samples.
 	ordered, began, until time.Time
+	// lingered is when a goroutine last kept it from ending early.
+	lingered time.Time
 	// spent is as of this holder's last turn.
 	spent ledger
 	// unsettled has the samples of the doubts that earlier rounds have left, until they are taken.
@@ -162,9 +164,9 @@ func (r *round) work(ctx context.Context) (err error) {
 		case late >= overtime+r.order.Extra:
 			r.noteUntried()
 			return r.trio.compareLeftovers(ctx)
-		case len(r.unsettled) > 0 || r.service.samples.has(r.spent, late >= 0):
+		case len(r.unsettled) > 0 || r.service.samples.has(r.spent, late >= 0 || r.hasEnough()):
 			err = r.takeTurn(ctx)
-		case late >= 0: // A sample that comes from now on has come after the round.
+		case late >= 0, r.mayEndEarly(ctx): // A sample that comes from now on has come after the round.
 			return r.trio.compareLeftovers(ctx)
 		default:
 			err = clock.Sleep(ctx, clock.System(), idleTick)
@@ -240,7 +242,7 @@ func (r *round) next() *sample {
 		r.service.samples.takeOwn(first)
 		return first
 	}
-	return r.service.samples.take(r.spent, late >= 0)
+	return r.service.samples.take(r.spent, late >= 0 || r.hasEnough())
 }
 
 // takeTurn compares samples until the turn's time is up.
@@ -276,6 +278,8 @@ func (r *round) takeTurn(ctx context.Context) (err error) {
 		}
 		if cellBytes > smallCellBytes {
 			r.charge(turn.Spent, began, largeCells)
+		} else {
+			r.charge(turn.Spent, began, comparing)
 		}
 		if err != nil || time.Now().After(ends) {
 			return err

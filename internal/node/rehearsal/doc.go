@@ -5,6 +5,7 @@
 //	follow the controller's order   director
 //	work with one successor         visit, which scans the cells and tells the release's faults from noise
 //	pick real requests              sampler, which the kernel feeds through a tap
+//	keep the last seconds' reads    past, with which a sampleClock runs faster than time
 //	keep the results                findings, triedSchemas
 //	run a trial                     trialRun, on the stage
 //

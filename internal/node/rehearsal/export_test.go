@@ -82,3 +82,17 @@ func (svc *Service) HasTriedLatecomers() bool {
 }
 
 func (svc *Service) TryLatecomer(image engine.Image) { svc.tryLatecomer(trial{Image: image, Spare: 1}) }
+
+// StretchPast has the node keep its present samples, which stand for the most time that a past can.
+func (svc *Service) StretchPast() {
+	p := svc.past
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	p.since = p.since.Add(-time.Hour)
+	p.newest.Store(nil)
+	for i, slice := range p.slices {
+		kept := newPastSampler(p.sliceBytes)
+		kept.adopt(slice.sampler)
+		p.slices[i] = pastSlice{kept, time.Now().Add(time.Hour)}
+	}
+}

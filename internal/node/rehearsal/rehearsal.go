@@ -26,6 +26,7 @@ type Service struct {
 	ask       question.Source
 	blank     blankTrial
 	director  director
+	past      *past
 	inspector inspector
 	// departure is nil unless a handoff is gathering latecomers.
 	departure atomic.Pointer[Departure]
@@ -35,7 +36,7 @@ type Service struct {
 // Start tries the node's migrations on an empty database, and then waits for orders. It calls successors through client,
 // and puts the questions of trials to the real cells through ask.
 func Start(k *kernel.Live, client *rpc.Client, ask question.Source) *Service {
-	svc := &Service{kernel: k, stage: newStage(k.Limits), ask: ask}
+	svc := &Service{kernel: k, stage: newStage(k.Limits), ask: ask, past: newPast(k.Limits.SampleBytes)}
 	svc.director.client = client
 	svc.blank.start(svc)
 	return svc
@@ -52,6 +53,7 @@ func (svc *Service) Obey(order control.ReportOrder) (control.Schema, *control.Re
 
 // Forget takes the names of purged cells out of the findings, and drops their waiting trials.
 func (svc *Service) Forget(purged func(cell string) bool) {
+	svc.past.forget(purged) // It goes first, since a stretch of sampling may be taking its samples.
 	svc.director.forget(purged)
 	svc.arrivals.forget(purged)
 }
@@ -90,10 +92,15 @@ func (svc *Service) SamplesWrites() bool {
 // ObserverOf implements kernel.Sampler.
 func (svc *Service) ObserverOf(r *link.Request) kernel.Observer {
 	t := svc.director.tap.Load()
-	if t == nil || !t.wants(r) {
-		return nil
+	if t != nil && t.wants(r) {
+		return tapped{t.sampler, r}
 	}
-	return tapped{t.sampler, r}
+	if t == nil && new(tap).wants(r) {
+		if slice := svc.past.present(); slice != nil {
+			return tapped{slice, r}
+		}
+	}
+	return nil
 }
 
 // BeforeCommit implements kernel.Observer. It takes writes for App.Check to look at, while that is ordered, and those of a handoff's latecomers.
@@ -120,6 +127,8 @@ type director struct {
 	client *rpc.Client
 	// tap is nil unless requests are being sampled.
 	tap atomic.Pointer[tap]
+	// waiting has the samples of the stretch that is under way, also once its tap is closed.
+	waiting atomic.Pointer[sampler]
 
 	mu       sync.Mutex
 	findings *findings
@@ -150,8 +159,11 @@ func (d *director) obey(svc *Service, order *control.RehearsalOrder) *control.Re
 	return d.findings.report()
 }
 
-// forget takes the names of purged cells out of the findings.
+// forget takes the names of purged cells out of the findings, and drops their samples.
 func (d *director) forget(purged func(cell string) bool) {
+	if waiting := d.waiting.Load(); waiting != nil {
+		waiting.forget(purged)
+	}
 	d.mu.Lock()
 	defer d.mu.Unlock()
 	if d.findings != nil {

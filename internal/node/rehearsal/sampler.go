@@ -49,7 +49,14 @@ const (
 	repeat
 )
 
-var maxWaiting = [...]int{newStatus: maxStatuses, newShape: maxShapes, newCell: 256, newInput: 8, repeat: 8}
+// room is how many samples of each novelty may wait for a route.
+type room [repeat + 1]int
+
+// No trial makes room in a slice of the past, so it has more for what trials would have got to in its time.
+var (
+	liveRoom = room{newStatus: maxStatuses, newShape: maxShapes, newCell: 256, newInput: 8, repeat: 8}
+	pastRoom = room{newStatus: maxStatuses, newShape: maxShapes, newCell: sampleRate, newInput: sampleRate / 2, repeat: 8}
+)
 
 // sample is an event that went well on the holder.
 type sample struct {
@@ -59,8 +66,11 @@ type sample struct {
 	// status is what the client got, and sum stands for the body, unless it is zero.
 	status int
 	sum    uint64
-	// novelty is set by the sampler.
+	// The sampler sets novelty, and the shape of its path.
 	novelty novelty
+	shape   string
+	// imageless says that its Image has only the cell's Info.
+	imageless bool
 	// first is what came of its first trial.
 	first result
 }
@@ -82,7 +92,10 @@ type sampler struct {
 	routes map[string]*routeSamples
 	// seen has the cells that have been sampled for each route and shape, and inputs what inputOf gave for the samples.
 	seen, inputs seenSet
+	room         room
 	bytes        int
+	// pinned takes the place of maxSampledBytes in a slice of the past.
+	pinned *pinnedBytes
 }
 
 // seenSet remembers up to maxSeen hashes.
@@ -102,7 +115,13 @@ type routeSamples struct {
 }
 
 func newSampler() *sampler {
-	return &sampler{routes: map[string]*routeSamples{}, seen: seenSet{}, inputs: seenSet{}}
+	return &sampler{routes: map[string]*routeSamples{}, seen: seenSet{}, inputs: seenSet{}, room: liveRoom}
+}
+
+func newPastSampler(maxBytes int) *sampler {
+	sr := newSampler()
+	sr.room, sr.pinned = pastRoom, &pinnedBytes{most: maxBytes, tails: map[string]int{}}
+	return sr
 }
 
 // tap is how jobs reach a sampler, for as long as that wants them.
@@ -217,8 +236,10 @@ func (sr *sampler) add(s *sample, shape string) bool {
 	if !sr.inputs[input] {
 		kind = min(kind, newInput)
 	}
-	waiting := route.first(anySample) != nil
-	if len(route.waiting[kind]) == maxWaiting[kind] || waiting && sr.bytes+s.bytes() > maxSampledBytes || kind >= newInput && len(s.Image.Tail) > longTail {
+	if len(route.waiting[kind]) >= sr.room[kind] || kind >= newInput && len(s.Image.Tail) > longTail {
+		return false
+	}
+	if sr.pinned != nil && !sr.pinned.admit(s, kind) || sr.pinned == nil && sr.bytes+s.bytes() > maxSampledBytes && route.first(anySample) != nil {
 		return false
 	}
 	if addsShape {
@@ -227,11 +248,58 @@ func (sr *sampler) add(s *sample, shape string) bool {
 	if kind == newStatus {
 		route.statuses = append(route.statuses, s.status)
 	}
-	s.novelty = kind
+	s.novelty, s.shape = kind, shape
 	sr.seen.add(key)
 	sr.inputs.add(input)
 	route.waiting[kind], sr.bytes = append(route.waiting[kind], s), sr.bytes+s.bytes()
 	return true
+}
+
+// adopt takes the samples of a slice of the past. It reports false if that lacked bytes for some that a rehearsal would have tried.
+func (sr *sampler) adopt(slice *sampler) (whole bool) {
+	slice.mu.Lock()
+	defer slice.mu.Unlock()
+	sr.mu.Lock()
+	defer sr.mu.Unlock()
+	for kind := range sr.room {
+		sr.room[kind] += slice.room[kind]
+	}
+	for _, route := range slice.routes {
+		for _, s := range slices.Concat(route.waiting[:]...) {
+			sr.add(s, s.shape)
+		}
+		clear(route.waiting[:])
+	}
+	return !slice.pinned.overflowed
+}
+
+// forget drops the waiting samples of purged cells.
+func (sr *sampler) forget(purged func(cell string) bool) {
+	sr.mu.Lock()
+	defer sr.mu.Unlock()
+	for _, route := range sr.routes {
+		for kind, samples := range route.waiting {
+			route.waiting[kind] = slices.DeleteFunc(samples, func(s *sample) bool {
+				if !purged(s.Image.Info.Name) {
+					return false
+				}
+				sr.bytes -= s.bytes()
+				return true
+			})
+		}
+	}
+}
+
+// has reports whether a wanted sample waits.
+func (sr *sampler) has(wanted func(*sample) bool) bool {
+	sr.mu.Lock()
+	defer sr.mu.Unlock()
+	for _, route := range sr.routes {
+		if route.first(wanted) != nil {
+			return true
+		}
+	}
+	return false
 }
 
 // first returns the oldest of the most novel samples that are wanted, or nil.

@@ -39,7 +39,7 @@ func (v *visit) sample(ctx context.Context) (err error) {
 		switch {
 		case sampled >= order.Requests:
 		case v.known.Load().Vacant:
-			err = v.sampleStretch(ctx, order.Writes)
+			err = v.sampleStretch(ctx, order)
 			continue
 		default:
 			f.with(func() { f.obstacle = v.to.Name + " holds cells, so it cannot rehearse requests" })
@@ -88,8 +88,10 @@ func (s *spending) next(from *sampler, order control.RehearsalOrder, elapsed tim
 	if load != hostcpu.Idle || elapsed >= order.Requests {
 		return nil
 	}
-	return from.take(func(waiting *sample) bool { return waiting.novelty <= newInput && isCarried(waiting.Image) })
+	return from.take(isCheapAndNew)
 }
+
+func isCheapAndNew(s *sample) bool { return s.novelty <= newInput && isCarried(s.Image) }
 
 // worthTrying returns the least novel sample that the budget allows a trial, so long after the sampling began.
 // A route's first sample always may, so that neither a small budget nor a busy host hides a rare route.
@@ -119,16 +121,24 @@ func (s spending) worthTrying(order control.RehearsalOrder, elapsed time.Duratio
 type sampling struct {
 	*visit
 	sampler      *sampler
+	clock        sampleClock
 	tried, voids atomic.Int64
 }
 
 // sampleStretch counts its time only if the successor has stayed to the end, and has run most
 // of the samples. One that stalls, or cannot read the copies, would otherwise pass untried.
-func (v *visit) sampleStretch(ctx context.Context, writes bool) error {
-	s := &sampling{visit: v, sampler: newSampler()}
-	open := &tap{s.sampler, writes}
-	v.service.director.tap.Store(open)
-	closeTap := func() { v.service.director.tap.CompareAndSwap(open, nil) }
+func (v *visit) sampleStretch(ctx context.Context, order control.RehearsalOrder) error {
+	s, d := &sampling{visit: v, sampler: newSampler()}, &v.service.director
+	open := &tap{s.sampler, order.Writes}
+	d.waiting.Store(s.sampler)
+	defer d.waiting.CompareAndSwap(s.sampler, nil)
+	d.tap.Store(open)
+	s.clock.past = v.service.past.moveTo(s.sampler, order.Past)
+	closeTap := func() {
+		if d.tap.CompareAndSwap(open, nil) {
+			v.service.past.resume()
+		}
+	}
 	defer closeTap()
 
 	trials, ctx := errgroup.WithContext(ctx)
@@ -153,9 +163,11 @@ func (s *sampling) dispatch(ctx context.Context, trials *errgroup.Group, timeIsU
 	for {
 		order, before := s.findings.sampleOrder()
 		order.Requests -= before
-		elapsed, load := time.Since(began), s.load()
-		if !over && elapsed >= order.Requests {
-			length, over = elapsed, true
+		load := s.load()
+		s.clock.advance(time.Since(began), order.Requests, load)
+		elapsed := s.clock.elapsed(order.Requests)
+		if !over && s.clock.isUp(order.Requests) {
+			length, over = max(elapsed, order.Requests), true
 			timeIsUp()
 		}
 		wait := orderTick
@@ -170,7 +182,7 @@ func (s *sampling) dispatch(ctx context.Context, trials *errgroup.Group, timeIsU
 			next = spent.next(s.sampler, order, elapsed, load)
 		}
 		if next != nil {
-			pace.SetLimit(samplePace(load))
+			pace.SetLimit(samplePace(load) * rate.Limit(s.clock.speed(order.Requests, load)))
 			if err := pace.Wait(ctx); err != nil {
 				return 0, err
 			}
@@ -181,7 +193,7 @@ func (s *sampling) dispatch(ctx context.Context, trials *errgroup.Group, timeIsU
 			})
 			continue
 		}
-		if over && inFlight == 0 {
+		if over && inFlight == 0 && (!s.clock.awaitsIdleHosts(length) || !s.sampler.has(isCheapAndNew)) {
 			return length, context.Cause(ctx)
 		}
 		select {
@@ -203,7 +215,7 @@ func samplePace(load hostcpu.Load) rate.Limit {
 
 func (s *sampling) try(ctx context.Context, next *sample) error {
 	defer s.sampler.done(next)
-	if s.findings.condemned(next.Route) || next.proof.Wait(ctx) != nil {
+	if s.findings.condemned(next.Route) || next.imageless && !s.giveImage(ctx, next) || next.proof.Wait(ctx) != nil {
 		return context.Cause(ctx)
 	}
 	next.Image.Tail = next.Image.Tail.Merged()
@@ -222,6 +234,15 @@ func (s *sampling) try(ctx context.Context, next *sample) error {
 		s.tried.Add(1)
 	}
 	return nil
+}
+
+// giveImage gives a sample its cell as that is now. It reports false if the cell has gone, or is kept busy.
+func (s *sampling) giveImage(ctx context.Context, to *sample) bool {
+	ctx, cancel := context.WithTimeout(ctx, pulsePatience)
+	defer cancel()
+	var err error
+	to.Image, to.proof, err = s.service.kernel.Glance(ctx, to.Image.Info.Name)
+	return err == nil
 }
 
 func isCarried(image engine.Image) bool { return image.Info.Bytes <= maxCarriedBytes }

@@ -3,11 +3,11 @@ package sealed
 import (
 	"bytes"
 	"context"
-	"encoding/gob"
 	"errors"
 	"net/http"
 	"time"
 
+	"sluice.dev/sluice/internal/base/gobs"
 	"sluice.dev/sluice/internal/base/rpc"
 	"sluice.dev/sluice/internal/engine"
 	"sluice.dev/sluice/internal/node/celldb"
@@ -25,6 +25,7 @@ const (
 	primePath     = host.OpenPrefix + "prime"
 	tryPath       = "/try"
 	leftoversPath = "/leftovers"
+	lingersPath   = "/lingers"
 	weighPath     = "/weigh"
 )
 
@@ -131,12 +132,12 @@ type Process struct {
 
 func ask[Answer any](ctx context.Context, p Process, path string, question any) (answer Answer, said host.SealedAnswer, err error) {
 	var body bytes.Buffer
-	if err := gob.NewEncoder(&body).Encode(question); err != nil {
+	if err := gobs.NewEncoder(&body).Encode(question); err != nil {
 		return answer, said, err
 	}
 	said, err = host.AskSealed(ctx, p.Client, p.Addr, path, &body)
 	if err == nil {
-		err = gob.NewDecoder(bytes.NewReader(said.Body)).Decode(&answer)
+		err = gobs.NewDecoder(bytes.NewReader(said.Body)).Decode(&answer)
 	}
 	return answer, said, err
 }
@@ -196,6 +197,12 @@ func (p Process) Shut(ctx context.Context) error {
 func (p Process) Leftovers(ctx context.Context) (map[string]int, error) {
 	counts, _, err := ask[map[string]int](ctx, p, leftoversPath, true)
 	return counts, err
+}
+
+// Lingers reports whether a trial that Leftovers has yet to count has a goroutine.
+func (p Process) Lingers(ctx context.Context) (bool, error) {
+	lingers, _, err := ask[bool](ctx, p, lingersPath, true)
+	return lingers, err
 }
 
 // Weigh collects the process's garbage, and says what is left.

@@ -73,6 +73,13 @@ func (tr *trail) leftovers() (map[string]int, error) {
 	return counts, nil
 }
 
+func (s *server) lingers(context.Context, bool) (bool, error) {
+	s.trying.Lock()
+	defer s.trying.Unlock()
+	running, err := runningTrials()
+	return slices.ContainsFunc(s.trail, func(f followed) bool { return running[f.id] }), err
+}
+
 func (s *server) weigh(context.Context, bool) (compare.Weight, error) {
 	s.trying.Lock()
 	defer s.trying.Unlock()

@@ -2,7 +2,6 @@ package sealed
 
 import (
 	"context"
-	"encoding/gob"
 	"errors"
 	"net"
 	"net/http"
@@ -11,6 +10,7 @@ import (
 	"time"
 
 	"sluice.dev/sluice/internal/base/clock"
+	"sluice.dev/sluice/internal/base/gobs"
 	"sluice.dev/sluice/internal/node/app"
 	"sluice.dev/sluice/internal/node/kernel"
 	"sluice.dev/sluice/internal/node/question"
@@ -73,6 +73,7 @@ func (s *server) routes() *http.ServeMux {
 	handle(mux, leftoversPath, s.leftovers)
 	handle(mux, questionPath, s.desks.nextQuestion)
 	handle(mux, wordsPath, s.countWords)
+	handle(mux, lingersPath, s.lingers)
 	handle(mux, weighPath, s.weigh)
 	return mux
 }
@@ -81,12 +82,12 @@ func handle[Question, Answer any](mux *http.ServeMux, path string, f func(contex
 	mux.HandleFunc("POST "+path, func(w http.ResponseWriter, r *http.Request) {
 		var question Question
 		var answer Answer
-		err := gob.NewDecoder(r.Body).Decode(&question)
+		err := gobs.NewDecoder(r.Body).Decode(&question)
 		if err == nil {
 			answer, err = f(r.Context(), question)
 		}
 		if err == nil {
-			err = gob.NewEncoder(w).Encode(answer)
+			err = gobs.NewEncoder(w).Encode(answer)
 		}
 		if err != nil {
 			http.Error(w, err.Error(), http.StatusBadRequest)

@@ -24,6 +24,8 @@ type ComparisonOrder struct {
 	Release int `json:"release,omitempty"`
 	// For is how long the holder begins samples. Routes that have had no trial get a moment more.
 	For time.Duration `json:"for"`
+	// Enough, if set, lets the holder end sooner: once the set has run trials for so long, and has tried every route and shape.
+	Enough time.Duration `json:"enough,omitempty"`
 	// Extra lengthens that moment, and the time in which the last trial must end.
 	Extra time.Duration `json:"extra,omitempty"`
 	// Settled has the routes that earlier orders for the same comparison have dealt with. The others go first.

@@ -30,6 +30,9 @@ func (s Schema) Spares(old Schema) bool { return s.Sum == old.Sum && !s.Checks }
 // RehearsalLapse is how long a RehearsalOrder stands unless it is repeated.
 const RehearsalLapse = 15 * time.Second
 
+// RehearsalPast is the most of its past that a holder can rehearse.
+const RehearsalPast = 4 * time.Second
+
 // RehearsalOrder has a node that holds cells try a newer release on copies of them. The holder
 // keeps the findings, so they outlast a crash of To and a change of controller.
 //
@@ -47,6 +50,8 @@ type RehearsalOrder struct {
 	Ranges []keyspace.Range `json:"ranges,omitempty"`
 	// Requests is for how long in all requests are sampled, from any of the holder's cells. If To fails or changes meanwhile, the time starts again.
 	Requests time.Duration `json:"requests,omitempty"`
+	// Past is how much of that time may be from before the order, if the holder has kept those reads. One of protocol 6 keeps none.
+	Past time.Duration `json:"past,omitempty"`
 	// Budget is the holder's part of the fleet's trials of requests, which it spreads over that time. The first sample of
 	// each route and status is tried besides. Without a Budget, only the holder's own pace limits them.
 	Budget int `json:"budget,omitempty"`

@@ -13,7 +13,7 @@ import (
 )
 
 const (
-	// A fleet has a set for each holdersPerSet holders, and at most maxSets, but one for each old release. Each keeps about one core busy.
+	// A fleet has a set for each holdersPerSet holders, and usually at most maxSets, but one for each old release. Each keeps about one core busy.
 	holdersPerSet, maxSets = 2, 4
 	// In one try, a set's processes may end by themselves maxExits times. The new release differs once its process alone has exitsToDiffer times.
 	maxExits, exitsToDiffer = 3, 2
@@ -27,6 +27,8 @@ const (
 type set struct {
 	// old is the release of its holders.
 	old int
+	// part is how much of a usual set's time it needs, if its release has more sets than usual. Otherwise it is zero.
+	part float64
 	// host is empty while the set does not run. left is when it last lost one.
 	host string
 	left time.Duration
@@ -87,9 +89,9 @@ func roomy(f *diagnose.Fleet) (names []string) {
 	return names
 }
 
-// setsFor returns how many sets a release gets that has some of all the holders.
-func setsFor(s subject, holders, all int) int {
-	return max(1, min((holders+holdersPerSet-1)/holdersPerSet, min(maxSets, len(roomy(s.Fleet)))*holders/all))
+// setsFor returns how many sets a release gets that has some of all the holders, if the fleet may have most.
+func setsFor(most, holders, all int) int {
+	return max(1, min((holders+holdersPerSet-1)/holdersPerSet, most*holders/all))
 }
 
 func (t try) seen(s subject, i int) (three [3]observe.SealedProcess) {

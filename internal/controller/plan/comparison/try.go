@@ -84,8 +84,12 @@ func (t try) next(s subject, past evidence) try {
 		}
 	}
 	for _, old := range slices.Sorted(maps.Keys(counts)) {
-		first, sets := len(next.sets), setsFor(s, counts[old], len(due))
-		next.sets = append(next.sets, slices.Repeat([]set{{old: old}}, sets)...)
+		first, sets := len(next.sets), setsFor(mostSets(s.Fleet, next.number), counts[old], len(due))
+		each := set{old: old}
+		if usual := setsFor(maxSets, counts[old], len(due)); sets > usual {
+			each.part = float64(usual) / float64(sets)
+		}
+		next.sets = append(next.sets, slices.Repeat([]set{each}, sets)...)
 		for _, n := range due {
 			if n.Release == old {
 				next.holders[n.Name] = holder{set: first + len(next.holders)%sets, share: n.Share}
@@ -134,6 +138,7 @@ func (m Memo) follow(s subject) (_ Memo, ask []string) {
 				Set: addresses[h.set], Release: s.release.Number, For: max(whole-h.worked, whole/10), Extra: max(t.extra()-max(h.worked-whole, 0), 0), Settled: settled()[t.sets[h.set].old],
 				Earlier: earlier()[t.sets[h.set].old], Shapes: shapes()[t.sets[h.set].old], Stored: runs().left(h.stored), Ranges: n.Ranges[:min(len(n.Ranges), sampledRanges)],
 			}
+			m.Orders[name].Enough = time.Duration(t.sets[h.set].part * float64(whole))
 			h.ordered = s.Now
 			t.holders[name], ask = h, append(ask, name)
 		default:

@@ -85,6 +85,9 @@ func (p *Planner) Judge(r fleet.Rollout, rejected bool) (_ fleet.Rollout, o Outc
 	}
 	// Safeguard: rehearsing requests before the first step.
 	o.Sampling = cmp.Or(stuck.Reason(), busy.Reason())
+	if o.Sampling == nil && finished {
+		o.Sampling = p.tooSoon(f.Since(o.began))
+	}
 	// A fleet that seemed quiet while no gateway was there may be a busy one.
 	if blind := o.began != 0 && f.Gateways.Away >= o.began && !slices.ContainsFunc(reports, triedRequests); blind && finished {
 		o.Sampling = cmp.Or(o.Sampling, wait.Reason(noGateway{}))

@@ -46,7 +46,7 @@ var (
 )
 
 // programs caches programs. Beside each is its compressed form, which peers can
-// read while it is still arriving. Neither is synced: a program is verified before each use.
+// read while it is still arriving. Neither is synced: a program is verified before use.
 type programs struct {
 	ctx     context.Context
 	dir     string
@@ -56,6 +56,7 @@ type programs struct {
 	// hostLoad says whether a fetch is to rest, and rest does so.
 	hostLoad func() hostcpu.Load
 	rest     func(time.Duration)
+	verified verified
 
 	mu       sync.Mutex
 	arriving map[string]*arrival
@@ -115,8 +116,11 @@ func (p *programs) isArriving(digest string) bool {
 }
 
 func (p *programs) obtain(digest string, sources []string) error {
+	if p.verified.has(p.path(digest)) {
+		return nil
+	}
 	if err := verify(p.path(digest), digest); err == nil {
-		return os.Chtimes(p.path(digest), time.Time{}, time.Now())
+		return p.verified.note(p.path(digest))
 	} else if !errors.Is(err, os.ErrNotExist) {
 		slog.Warn("fetching a damaged program again", "digest", digest, "err", err)
 	}
@@ -193,7 +197,10 @@ func (p *programs) download(digest string, patience time.Duration, open func(con
 	if err := unpack(p.partial(digest), stream, digest); err != nil {
 		return err
 	}
-	return os.Rename(p.partial(digest), p.path(digest))
+	if err := os.Rename(p.partial(digest), p.path(digest)); err != nil {
+		return err
+	}
+	return p.verified.note(p.path(digest))
 }
 
 // progress is a writer that only tells how many bytes it was given.

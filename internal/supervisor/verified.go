@@ -8,7 +8,7 @@ import (
 )
 
 // verifiedFor is how long a program that has not been touched is used without being read again. It spans a rollout, in which a host
-// starts many nodes of one program. Reading that for each would be a fifth of their starts.
+// starts many nodes of one program. Reading that for each would be a quarter of their starts.
 const verifiedFor = 30 * time.Second
 
 // verified remembers the files that have lately had the digest that they should.

@@ -129,6 +129,7 @@ when it was written. [The manual](../README.md#documentation) describes the prod
 | [A release's judging outlasts its leader](bug-leaders-put-a-verdict-off.md) |  |
 | [Rehearsing a release on copies of cells](rehearsal.md) | [rehearsal-budget](rehearsal-budget.md), [one-trial-for-each-schema](one-trial-for-each-schema.md) |
 | [A rehearsal has the fleet's budget](rehearsal-budget.md) |  |
+| [Rehearsing the past](rehearsing-the-past.md) |  |
 | [One trial for each schema](one-trial-for-each-schema.md) |  |
 | [Comparing a new release with the old one](comparison.md) |  |
 | [Stored samples](stored-samples.md) | [rules-for-the-comparison](rules-for-the-comparison.md) |
@@ -316,6 +317,7 @@ when it was written. [The manual](../README.md#documentation) describes the prod
 | [Where the time went](speed.md) |  |
 | [What a request costs](request-cost.md) | [threads](threads.md) |
 | [What a request costs a node](cost-of-a-node.md) |  |
+| [Cheap starts, and cheap idle nodes](cheap-starts.md) |  |
 | [Reading ahead of a scan](reading-ahead.md) |  |
 | [One busy cell slowed, and nobody saw it](one-busy-cell-slowed.md) |  |
 | [Figures of earlier builds](figures-of-earlier-builds.md) |  |

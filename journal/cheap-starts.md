@@ -42,6 +42,7 @@ With 24 nodes of 85 ranges each and no request, a node used 15.4 and 14.8 ms a s
 | the engine's chores | 4 | the same |
 
 With the first and third changed, one run had **10.5 ms a second**. They were not measured apart, and the rates are from the code. Of what is left, polls and the engine's chores are about a third each.
+Sorting the ranges for those was 7% of that run. The engine now keeps them sorted, which was not measured.
 
 An idle node has 46 MB resident, of which 19 are its proportional share. So 1,000 need about 19 GB, and by these figures 8 to 10 cores. That many were not run.
 
@@ -62,6 +63,5 @@ So a cache for the bundle would gain little. Flags for V8 cost more, probably be
 
 ## Not done
 
-- The engine sorts its ranges for each chore and report, which is 7% of an idle node. It could keep them sorted.
 - A larger heap before the first collection would save a start about 10 ms, and cost every node memory.
 - The 0.6 core-seconds at full size were not traced. Its nodes have a hundred times the cells of these, so taking those in is the likelier cause than the start.

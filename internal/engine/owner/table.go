@@ -6,6 +6,7 @@ import (
 	"maps"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"sluice.dev/sluice/internal/engine"
@@ -31,6 +32,8 @@ type table struct {
 	leaving map[*holding]bool
 	// passed has the revisions by which leases had left this node, or been split.
 	passed nodelog.Revisions
+
+	sorted atomic.Pointer[sortedHoldings]
 
 	// snapshots has a lock of its own.
 	snapshots snapshots
@@ -67,9 +70,18 @@ func (t *table) all() []*holding {
 func (t *table) versioned() ([]*holding, uint64) {
 	t.mu.RLock()
 	defer t.mu.RUnlock()
-	all := slices.AppendSeq(make([]*holding, 0, len(t.held)), maps.Values(t.held))
-	slices.SortFunc(all, func(a, b *holding) int { return cmp.Compare(a.span, b.span) })
-	return all, t.version
+	sorted := t.sorted.Load()
+	if sorted == nil || sorted.version != t.version {
+		sorted = &sortedHoldings{slices.SortedFunc(maps.Values(t.held), func(a, b *holding) int { return cmp.Compare(a.span, b.span) }), t.version}
+		t.sorted.Store(sorted)
+	}
+	return slices.Clone(sorted.all), t.version
+}
+
+// sortedHoldings are those of one version of the table. An idle node goes through them dozens of times a second.
+type sortedHoldings struct {
+	all     []*holding
+	version uint64
 }
 
 // of returns the holdings of those of the ranges that are held, in order and once each.

@@ -97,7 +97,7 @@ It costs 21 trials for each route that writes. At first those were charged to th
 
 One run (2 nodes, 200 cells, 150 requests a second, at a load of about 200 on 32 cores) stopped or held 23 of its 25 bad releases, and none of the 11 harmless ones. `body-unclosed` passed as always, and so did `strict-postcode`.
 That one shows in two of seven requests of a rare route, and only three to nine of those were compared. Run by itself at 400 requests a second, it was held in 3 of 4 runs before these changes, in 2 of 4 after them, and in 3 of 6 once sequences were no longer charged to their route.
-So few runs cannot tell whether it has become worse. The bound on the sequences' time came after them.
+With their time bounded too, it was held in 4 of 6. So few runs cannot tell whether it has become worse.
 
 ## Three rows that are limits
 

@@ -122,6 +122,9 @@ func deployCommand(g *globals) *cobra.Command {
 		if len(order.AcceptPaths) > 0 {
 			content = append(content, order.AcceptPaths)
 		}
+		if wanted.AcceptReport != "" {
+			content = append(content, map[string]string{"report": wanted.AcceptReport})
+		}
 		receipt, err := admin.Deploy.Call(ctx, s.Client, change.Keyed(string(key), content...))
 		if err != nil {
 			return err
@@ -135,6 +138,7 @@ func deployCommand(g *globals) *cobra.Command {
 	cmd.Flags().BoolVar(&wanted.RollbackOnFailure, "rollback-on-failure", false, "roll back if the release is judged bad")
 	cmd.Flags().BoolVar(&dry, "dry-run", false, "only rehearse the program, and exit 1 if it would be judged bad or wait for a difference")
 	cmd.Flags().BoolVar(&wanted.Urgent, "urgent", false, "skip the stages, and only report differences; it is still rehearsed, watched at the canary and judged")
+	cmd.Flags().Var((*reportFlag)(&wanted.AcceptReport), "accept-report", "accept the differences that the report with this `id` showed, and no others")
 	key.add(cmd, "for the same commit")
 	ship.addFlags(cmd)
 	return w.addFlags(o.addForce(o.addFlags(cmd)), rolledOut)

@@ -3,6 +3,7 @@ package cli
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"io"
 	"strings"
@@ -53,6 +54,21 @@ func (f *acceptPathFlag) Set(path string) error {
 func (*acceptPathFlag) String() string { return "" }
 
 func (*acceptPathFlag) Type() string { return "path" }
+
+// reportFlag is a report's ID.
+type reportFlag string
+
+func (f *reportFlag) Set(id string) error {
+	if *f != "" {
+		return errors.New("a deploy accepts one report")
+	}
+	*f = reportFlag(id)
+	return fleet.CheckReportID(id)
+}
+
+func (f *reportFlag) String() string { return string(*f) }
+
+func (*reportFlag) Type() string { return "id" }
 
 func acceptCommand(g *globals) *cobra.Command {
 	var o ordering

@@ -36,7 +36,7 @@ func dryRun(ctx context.Context, s session, change admin.Change[admin.Program], 
 	case result.Differs && result.Comparison != nil && !result.Comparison.Differs():
 		err = admin.EndingDiffers.Because(errors.New("the comparison did not finish, so a release of this program would wait: try again, or deploy it with --accept ROUTE"))
 	case result.Differs:
-		err = admin.EndingDiffers.Because(errors.New("a release of this program would wait for its differences to be accepted: if they are meant, deploy it with --accept ROUTE"))
+		err = admin.EndingDiffers.Because(fmt.Errorf("a release of this program would wait for its differences to be accepted: if they are meant, deploy it with --accept-report %s", result.Report))
 	}
 	return cmp.Or(show(s, rehearsed{result, waited{admin.EndingOf(err)}}, func(w io.Writer) { printDryRun(w, change.Fleet, result) }), err)
 }
@@ -95,6 +95,12 @@ func changedAnswers(r *fleet.Rehearsal) string {
 func printDryRun(w io.Writer, name string, d fleet.DryRun) {
 	printRehearsal(w, d.Rehearsal, d.Comparison)
 	printComparison(w, d.Comparison)
+	if d.Report != "" {
+		fmt.Fprintf(w, "Report: %s\n", d.Report)
+	}
+	if c := d.Comparison; d.Differs && c.Differs() && (c.WaitsUnfinished() || c.Unseen() > 0) {
+		fmt.Fprintln(w, "The report accepts nothing that is unfinished or not shown.")
+	}
 	if d.Verdict == "" {
 		fmt.Fprintf(w, "%s: nothing failed%s, and nothing was released\n", name, textIf(len(d.Routes) == 0, ", though no request came to be rehearsed"))
 	}

@@ -79,7 +79,7 @@ func (r *runner) removeFleet(ctx context.Context) error {
 func (t *term) deleteObjects(ctx context.Context, fleetID string) error {
 	return errors.Join(
 		t.store.DeleteAll(ctx, cluster.DataPrefix(fleetID)), t.store.DeleteAll(ctx, restoresPrefix(fleetID)), t.store.Bucket.Delete(ctx, eventsKey(fleetID)),
-		t.trail().ForgetFleet(ctx, fleetID),
+		t.store.DeleteAll(ctx, cluster.ReportsPrefix(fleetID)), t.trail().ForgetFleet(ctx, fleetID),
 	)
 }
 

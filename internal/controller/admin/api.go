@@ -147,6 +147,8 @@ type Receipt struct {
 type Program struct {
 	Digest string `json:"digest"`
 	Cause  string `json:"cause"`
+	// AcceptReport is the ID of a fleet.Report whose differences the release need not wait for.
+	AcceptReport string `json:"acceptReport,omitempty"`
 	fleet.Options
 }
 

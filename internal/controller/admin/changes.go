@@ -144,6 +144,17 @@ func (s *server) deploy(ctx context.Context, c Change[Program]) (Receipt, error)
 	if err != nil {
 		return Receipt{}, err
 	}
+	known, err := s.Controller.Fleet(c.Fleet)
+	if err != nil {
+		return Receipt{}, err
+	}
+	// A repeat of a deploy that has been applied needs its report no more.
+	if _, repeated := known.Receipt(c.Request); !repeated && c.With.AcceptReport != "" {
+		c.Seen.ID = cmp.Or(c.Seen.ID, known.ID)
+		if c.Reported, err = s.reported(ctx, known, c.With.AcceptReport); err != nil {
+			return Receipt{}, err
+		}
+	}
 	return amend(ctx, s, c, func(f fleet.Fleet, c Change[Program]) (fleet.Fleet, error) {
 		if c.With.ReplaceHosts && len(hosts) < 2 {
 			return f, invalid("--replace-hosts needs two hosts that are not drained, and the cluster has %d", len(hosts))
@@ -174,7 +185,15 @@ func (s *server) dryRun(ctx context.Context, c Change[Program]) (fleet.DryRun, e
 	if err != nil {
 		return fleet.DryRun{}, err
 	}
-	return s.Controller.DryRun(c.Fleet, c.Request, next.Newest())
+	release := next.Newest()
+	if release.Reported, err = s.reported(ctx, f, c.With.AcceptReport); err != nil {
+		return fleet.DryRun{}, err
+	}
+	result, err := s.Controller.DryRun(c.Fleet, c.Request, release)
+	if err == nil && result.Done && result.Verdict == "" {
+		result.Report, err = s.fileReport(ctx, f, dryRunShelf, result.Comparison)
+	}
+	return result, err
 }
 
 // usableHosts counts a host that is out of reach for the moment, as all are to a leader that has just begun.

@@ -46,6 +46,10 @@ func (c Change[T]) detail() string {
 		if len(with.Unset) > 0 {
 			words = append(append(words, "unset"), with.Unset...)
 		}
+	case Program:
+		if with.AcceptReport != "" {
+			words = []string{fmt.Sprintf("--accept-report %.64s", with.AcceptReport)}
+		}
 	case fleet.Token:
 		words = []string{with.Name}
 	case string:

@@ -37,5 +37,8 @@ func ProgramKey(digest string) string { return "programs/" + digest }
 // SparesPrefix begins the key of each copy of a program that outlasts a deletion which may have landed late.
 func SparesPrefix(digest string) string { return "spares/" + digest + "/" }
 
+// ReportsPrefix begins the keys of a fleet's reports on comparisons.
+func ReportsPrefix(fleetID string) string { return "meta/reports/" + fleetID + "/" }
+
 // DataPrefix begins the key of every lease, log and pack of a fleet.
 func DataPrefix(fleetID string) string { return dataPrefix + fleetID + "/" }

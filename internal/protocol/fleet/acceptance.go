@@ -63,11 +63,22 @@ func acceptanceOf(d compare.Difference) Acceptance {
 
 // withAccepted adds the differences that have been accepted in a comparison. What was left unfinished is tried again each time.
 func withAccepted(all []Acceptance, c *Comparison) []Acceptance {
-	for _, d := range c.accepted() {
-		if a := acceptanceOf(d); d.Kind != compare.Unfinished && !slices.Contains(all, a) {
-			all = append(slices.Clip(all), a)
+	return withRows(all, rowsOf(c.accepted()))
+}
+
+// rowsOf returns what accepts some differences, each once, but for those that are unfinished.
+func rowsOf(differences []compare.Difference) (rows []Acceptance) {
+	for _, d := range differences {
+		if a := acceptanceOf(d); d.Kind != compare.Unfinished && !slices.Contains(rows, a) {
+			rows = append(rows, a)
 		}
 	}
+	return rows
+}
+
+// withRows makes some acceptances the newest.
+func withRows(all, rows []Acceptance) []Acceptance {
+	all = append(slices.DeleteFunc(slices.Clone(all), func(a Acceptance) bool { return slices.Contains(rows, a) }), rows...)
 	return all[max(len(all)-mostAcceptances, 0):]
 }
 
@@ -88,7 +99,7 @@ func (f Fleet) acceptedFor(next Release) []Acceptance {
 func (f Fleet) Accepts(r Release) func(compare.Difference) bool {
 	earlier := f.Accepted
 	if r.Number != f.Newest().Number {
-		earlier = f.acceptedFor(r)
+		earlier = withRows(f.acceptedFor(r), r.Reported)
 	}
 	return func(d compare.Difference) bool {
 		return r.Accept.Has(d.Route) || r.AcceptPaths.Has(d) || slices.Contains(earlier, acceptanceOf(d))

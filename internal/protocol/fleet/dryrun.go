@@ -11,6 +11,8 @@ type DryRun struct {
 	// Comparison is set once the program has been compared with the release that serves. Differs says that a release of it would wait for a person.
 	Comparison *Comparison `json:"comparison,omitempty"`
 	Differs    bool        `json:"differs,omitempty"`
+	// Report is the ID of the Report on the comparison, once the dry run is done, unless it has a verdict.
+	Report string `json:"report,omitempty"`
 }
 
 // Rehearsal counts what has been tried on copies of cells.

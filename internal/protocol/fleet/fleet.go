@@ -136,6 +136,8 @@ type Release struct {
 	Accept Routes `json:"accept,omitempty"`
 	// AcceptPaths has single paths at which it may.
 	AcceptPaths Paths `json:"acceptPaths,omitempty"`
+	// Reported is Order.Reported for a dry run's release. Those of a real one are in Fleet.Accepted.
+	Reported []Acceptance `json:"-"`
 	Options
 }
 

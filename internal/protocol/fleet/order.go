@@ -51,6 +51,8 @@ type Order struct {
 	Accept Routes `json:"accept,omitempty"`
 	// AcceptPaths does so for single paths.
 	AcceptPaths Paths `json:"acceptPaths,omitempty"`
+	// Reported does so for the rows of a Report. The controller looks those up, and no client can send them.
+	Reported []Acceptance `json:"-"`
 	// On and Urgent are for a change of settings. The latter is as in Options.
 	On     On   `json:"on,omitempty"`
 	Urgent bool `json:"urgent,omitempty"`
@@ -154,7 +156,7 @@ func (o Order) Release(f Fleet, change func(Fleet) (Fleet, error)) (next Fleet, 
 		bad.Number, f.Verdict(bad.Release))
 }
 
-// Mark returns next, in which the release that the order has added to f, if any, has the order's force and accepted routes. If the order
+// Mark returns next, in which the release that the order has added to f, if any, has the order's force and acceptances. If the order
 // joins the rollout that is under way, it takes that release back out, so that the rollout keeps its progress.
 func (o Order) Mark(f, next Fleet) Fleet {
 	switch {
@@ -166,6 +168,7 @@ func (o Order) Mark(f, next Fleet) Fleet {
 		made := &next.Releases[len(next.Releases)-1]
 		made.Forced = made.Forced || o.Force
 		made.Accept, made.AcceptPaths = made.Accept.with(o.Accept), made.AcceptPaths.with(o.AcceptPaths)
+		next.Accepted = withRows(next.Accepted, o.Reported)
 	}
 	return next
 }
@@ -176,5 +179,6 @@ func (o Order) joins(f Fleet, made Release) bool {
 	underWay := !f.Progress.Reached(newest.Number) && f.Verdict(newest) == "" && newest.RollbackTo == 0
 	alike := newest.runs(made.Digest, made.Config) && newest.Options == made.Options && (newest.Forced || !o.Force) && (newest.Resets || !made.Resets)
 	acceptsMore := len(newest.Accept.with(o.Accept)) > len(newest.Accept) || len(newest.AcceptPaths.with(o.AcceptPaths)) > len(newest.AcceptPaths)
-	return o.Join && underWay && alike && !acceptsMore
+	reportsMore := slices.ContainsFunc(o.Reported, func(a Acceptance) bool { return !slices.Contains(f.Accepted, a) })
+	return o.Join && underWay && alike && !acceptsMore && !reportsMore
 }

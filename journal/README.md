@@ -120,6 +120,7 @@ when it was written. [The manual](../README.md#documentation) describes the prod
 | [What counts against a release](misplaced-blame.md) | [blame-by-comparison](blame-by-comparison.md) |
 | [Blame only by comparison](blame-by-comparison.md) |  |
 | [Accepting one path, and replaying a sample](accept-less-and-replay.md) |  |
+| [Reports that a deploy accepts](reports.md) |  |
 | [Refusals are evidence](refusals.md) | [a-flood-after-a-rollout](a-flood-after-a-rollout.md) |
 | [A flood that follows a rollout](a-flood-after-a-rollout.md) |  |
 | [Harm that a release does without failing a call](harm-that-shows-elsewhere.md) |  |

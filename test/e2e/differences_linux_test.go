@@ -61,7 +61,7 @@ func TestADifferenceWaitsForAPerson(t *testing.T) {
 	}
 	const cart = "GET /cart body.lines type a list null"
 	stdout, stderr := differs("deploy", fleet, v2, "--dry-run")
-	wantShown(stdout+stderr, cart, "--accept ROUTE")
+	wantShown(stdout+stderr, cart, "--accept-report ")
 
 	stdout, stderr = differs("deploy", fleet, v2, "--wait", "--json", "--accept", "GET /profile")
 	wantShown(stdout+stderr, cart, "sluice rollout accept notes --if-release 2")

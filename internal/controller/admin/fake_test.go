@@ -118,7 +118,7 @@ func (w *world) apply(text string) {
 
 func (w *world) deploy(o fleet.Options) int {
 	w.t.Helper()
-	receipt, err := Deploy.Call(w.t.Context(), w.client, NewChange("notes", Program{w.program, "deploy", o}).Under(fleet.Order{Force: true}))
+	receipt, err := Deploy.Call(w.t.Context(), w.client, NewChange("notes", Program{Digest: w.program, Cause: "deploy", Options: o}).Under(fleet.Order{Force: true}))
 	w.must(err)
 	return receipt.Release
 }

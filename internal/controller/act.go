@@ -212,7 +212,7 @@ func (r *runner) nodeCall(o observe.Order) call {
 		}
 		return r.unlessOlderLeases(n, o.Ranges, r.forOlderFencer(o.Peer, n, o.Ranges, r.recoverCall(o.Peer, n, order)))
 	}
-	sweep := r.recoverCall(o.Peer, n, order)
+	sweep := r.forOlderSweeper(order, r.recoverCall(o.Peer, n, order))
 	return func(ctx context.Context) error {
 		// To a fencer a missing log is damage, but a node that was never ready may have opened none.
 		if _, err := r.data.Bucket.Get(ctx, nodelog.StateKey(order.Lost)); errors.Is(err, bucket.ErrNotFound) {

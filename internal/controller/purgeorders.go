@@ -218,7 +218,8 @@ func (o purgeOrder) deleteStrays(ctx context.Context) error {
 	}
 	failure := each(names[:min(len(names), mostStrays)], parallelStrays, func(name string) error {
 		h := holders[uint64(keyspace.HashOf(name))%uint64(len(holders))]
-		if err := r.send(with(h.link.Recover, control.RecoverOrder{Order: h.head, Lost: name}), o.Patience, ctx, h.link.ctx); err != nil {
+		order := control.RecoverOrder{Order: h.head, Lost: name}
+		if err := r.send(r.forOlderSweeper(order, with(h.link.Recover, order)), o.Patience, ctx, h.link.ctx); err != nil {
 			return fmt.Errorf("the log of node %.100s: %w", name, err)
 		}
 		return nil

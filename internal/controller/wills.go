@@ -2,11 +2,16 @@ package controller
 
 import (
 	"context"
+	"errors"
+	"fmt"
 	"slices"
+	"strings"
 
+	"sluice.dev/sluice/internal/base/record"
 	"sluice.dev/sluice/internal/controller/observe"
 	"sluice.dev/sluice/internal/engine/nodelog"
 	"sluice.dev/sluice/internal/protocol/cluster"
+	"sluice.dev/sluice/internal/protocol/control"
 	"sluice.dev/sluice/internal/protocol/keyspace"
 	"sluice.dev/sluice/internal/protocol/lease"
 )
@@ -53,6 +58,26 @@ func (r *runner) forOlderFencer(fencer, lost *observe.Node, ranges []keyspace.Ra
 		if err := nodelog.RewriteLeases(ctx, r.data, name, ranges); err != nil {
 			return err
 		}
-		return send(ctx)
+		err := send(ctx)
+		if isTooNew(err) {
+			return fmt.Errorf("nothing is lost, but only a program of Sluice 0.6.0 can recover it, so deploy one. That of 0.5.0 says: %w", err)
+		}
+		return err
+	}
+}
+
+// isTooNew reports whether a node of protocol 6 has refused a will, or the mark before one. It calls both damage.
+func isTooNew(err error) bool {
+	return errors.Is(err, record.ErrDamaged) && strings.Contains(err.Error(), "it has format 4, and this Sluice has format 3")
+}
+
+// forOlderSweeper is for an order to delete a lost node's log. If the sweeper cannot read that, the leader deletes it.
+// It can ask no relay, and so seals the lanes that the node used.
+func (r *runner) forOlderSweeper(order control.RecoverOrder, send call) call {
+	return func(ctx context.Context) error {
+		if err := send(ctx); r.policy.Confined || !isTooNew(err) {
+			return err
+		}
+		return nodelog.FenceAndDiscard(ctx, r.data, order.Lost, nodelog.Evidence{LogNext: order.LogNext})
 	}
 }

@@ -44,6 +44,8 @@ type load struct {
 	tamper func(*node, *control.Report) error
 	// lastRecovery is the last order to give a lost node's ranges to others.
 	lastRecovery control.RecoverOrder
+	// recoveryRefusal, if set, is how nodes answer every order to recover a node or to delete its log.
+	recoveryRefusal error
 	// compared is set before any controller starts, if releases are to be compared.
 	compared *comparisons
 }

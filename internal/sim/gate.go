@@ -146,6 +146,10 @@ func (a orderAudit) Split(ctx context.Context, o control.SplitOrder) error {
 
 func (a orderAudit) Recover(ctx context.Context, o control.RecoverOrder) error {
 	a.heard.giveUp(append(slices.Collect(maps.Keys(o.Others)), o.Lost)...)
+	var refusal error
+	if a.cluster.set(func() { refusal = a.cluster.recoveryRefusal }); refusal != nil {
+		return refusal
+	}
 	if len(o.Moves) == 0 { // It only deletes a log.
 		return a.Node.Recover(ctx, o)
 	}

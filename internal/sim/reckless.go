@@ -41,6 +41,11 @@ func cellNames(n int) []string {
 
 // runReckless is one seeded run of the engine under random orders and faults.
 func runReckless(s *simulation) error {
+	return runOrders(s, func(r *reckless, live []*node) { r.order(live, nil) })
+}
+
+// runOrders is runReckless with each order chosen by next.
+func runOrders(s *simulation, next func(r *reckless, live []*node)) error {
 	r := &reckless{simulation: s, random: s.Rand("reckless"), numbering: s.Rand("numbering"), wills: s.Rand("wills"), process: s.Spawn("reckless", "control"), release: 1}
 	s.tuning.CheckpointSlots = pick(r.random, []uint64{2, 6, 30})
 	s.keepTails()
@@ -68,7 +73,7 @@ func runReckless(s *simulation) error {
 		}
 		s.Run(between(r.random, time.Millisecond, orderGap))
 		if live := s.liveNodes(); len(live) > 0 {
-			r.order(live, nil)
+			next(r, live)
 			if r.random.IntN(faultGap) == 0 {
 				// Soon after an order is when a fault does the most harm.
 				s.Run(spread(r.random, 400*time.Millisecond))

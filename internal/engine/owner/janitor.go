@@ -3,10 +3,7 @@ package owner
 import (
 	"errors"
 	"maps"
-	"math"
 	"slices"
-	"sync"
-	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -14,6 +11,7 @@ import (
 	"sluice.dev/sluice/internal/base/clock"
 	"sluice.dev/sluice/internal/engine/nodelog"
 	"sluice.dev/sluice/internal/engine/spool"
+	"sluice.dev/sluice/internal/protocol/keyspace"
 	"sluice.dev/sluice/internal/protocol/lease"
 )
 
@@ -90,7 +88,7 @@ func (j *janitor) round() error {
 			if err != nil {
 				return err
 			}
-			return discardLog(j.life, node, remains)
+			return discardLog(j.life, remains)
 		})
 	}
 	return group.Wait()
@@ -107,33 +105,8 @@ func (j *janitor) stillAfter(pause time.Duration, before map[string]string) (map
 }
 
 // discardLog deletes a fenced node's log, unless a lease still needs it.
-func discardLog(l *life, lost string, remains *nodelog.Remains) error {
-	epochs, err := remains.Epochs()
-	if err != nil {
-		return err
-	}
-	var needed atomic.Bool
-	var mu sync.Mutex
-	moved := nodelog.Revisions{}
-	err = eachLease(l, slices.Sorted(maps.Keys(epochs)), func(current lease.Record) error {
-		// A lease that is behind the log lags a mark, and will name the node.
-		// Safeguard: keeping a log that is ahead of its lease.
-		if current.Value.Holder.Name == lost || current.Value.Epoch < epochs[current.Value.Range] {
-			needed.Store(true)
-		}
-		mu.Lock()
-		defer mu.Unlock()
-		moved[current.Value.Range] = current.Revision
-		for r := current.Value.Range.Parent(); r.Valid(); r = r.Parent() {
-			if _, logged := epochs[r]; logged {
-				moved[r] = math.MaxUint64 // It has been split, so any revision that has a tail is an older one.
-			}
-		}
-		return nil
+func discardLog(l *life, remains *nodelog.Remains) error {
+	return remains.DiscardUnlessNeeded(l.ctx, l.Store, func(ranges []keyspace.Range, visit func(lease.Record) error) error {
+		return eachLease(l, ranges, visit)
 	})
-	// Safeguard: keeping a log that a lease needs.
-	if err != nil || needed.Load() {
-		return err
-	}
-	return remains.Discard(l.ctx, l.Store, moved)
 }

@@ -200,7 +200,7 @@ func (t *taker) recoverFrom(o control.RecoverOrder) error {
 	go func() {
 		if len(o.Moves) > 0 && fenced.wait(t.ctx) == nil {
 			<-moved.done
-			t.tidyUp(o.Lost, remains, taken, moved.err == nil)
+			t.tidyUp(remains, taken, moved.err == nil)
 		}
 	}()
 	<-moved.done
@@ -213,17 +213,17 @@ func (t *taker) recoverFrom(o control.RecoverOrder) error {
 	case err != nil:
 		return t.damage.note(t.ctx, err)
 	case len(o.Moves) == 0:
-		return discardLog(t.life, o.Lost, remains)
+		return discardLog(t.life, remains)
 	}
 	t.Log.Info("recovered a node's ranges", "lost", o.Lost, "lanes", (log.LanesClosed - began).String(), "reading", reading.String(), "waiting", waiting.String(), "serving", serving.String())
 	return nil
 }
 
 // tidyUp says in a lost node's record which leases have been taken. If that is all of them, it deletes the log.
-func (t *taker) tidyUp(lost string, remains *nodelog.Remains, taken nodelog.Revisions, all bool) {
+func (t *taker) tidyUp(remains *nodelog.Remains, taken nodelog.Revisions, all bool) {
 	remains, err := remains.Record(t.ctx, t.Store, taken)
 	if err == nil && all && (!t.governor.Crowded() || clock.Sleep(t.ctx, t.clock, discardDelay) == nil) {
-		_ = discardLog(t.life, lost, remains) // The controller orders a sweep too.
+		_ = discardLog(t.life, remains) // The controller orders a sweep too.
 	}
 }
 

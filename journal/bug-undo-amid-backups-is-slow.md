@@ -20,6 +20,7 @@ stretches one stretches all that follow.
 
 **The first undo was missed.** It kept the first budget, and the short form has it too. In one full run its backup, which must wait for it, was still waiting or reading again after the 120 s that a command gets. That run's plots were four times slower than usual.
 Its logs did not show the undo's length, so the cause is inferred. Beside other work here, the restore and its undo took 4 and 15 s, and 4 and 22 s, where each is meant to take 2. That undo now gets its budget in the same way.
+A tester (a model) who did not write that change found it as strict: no check or patience differs, and in one run's two rounds the undo took 2.4 and 1.9 s, with its backup under way from start to end.
 
 **Wrong guesses.** That backups took the restore's turns, and that cancelled reads left a debt in the budget.
 

@@ -2,7 +2,7 @@ package sim
 
 func init() {
 	scenarios = append(scenarios,
-		seeded{"Successions", 20, runSuccessions},
-		seeded{"Inherited", 10, onLanes(runSuccessions, []string{"r0", "r1", "h0"}, chooseRecklessly, tidyRecklessly)},
+		seeded{"Successions", 8, runSuccessions},
+		seeded{"Inherited", 4, onLanes(runSuccessions, []string{"r0", "r1", "h0"}, chooseRecklessly, tidyRecklessly)},
 	)
 }

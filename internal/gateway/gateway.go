@@ -21,6 +21,7 @@ import (
 	"sluice.dev/sluice/internal/base/bucket"
 	"sluice.dev/sluice/internal/base/clock"
 	"sluice.dev/sluice/internal/base/handshake"
+	"sluice.dev/sluice/internal/base/proc"
 	"sluice.dev/sluice/internal/base/quota"
 	"sluice.dev/sluice/internal/base/record"
 	"sluice.dev/sluice/internal/base/rpc"
@@ -146,7 +147,9 @@ func Run(ctx context.Context, c Config) error {
 		defer g.accessLog.close()
 	}
 	turns := handshake.NewTurns(threads.Cores())
-	entrance := door.New(c.Listener, door.Load{Cores: threads.Cores(), Waiting: turns.Waiting, Spent: turns.Spent, Saturated: threads.Saturated})
+	entrance := door.New(c.Listener, door.Load{
+		Cores: threads.Cores(), Waiting: turns.Waiting, Spent: turns.Spent, Saturated: threads.Saturated, Quota: proc.Quota, Used: threads.Used,
+	})
 	load := newOverload(c, entrance, store, log)
 	if c.Peers != nil {
 		answerPulses(c.Peers, load)

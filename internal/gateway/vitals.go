@@ -3,7 +3,6 @@ package gateway
 import (
 	"context"
 	"net/http"
-	"syscall"
 	"time"
 
 	"sluice.dev/sluice/internal/base/rpc"
@@ -16,12 +15,10 @@ func answerPulses(mux *http.ServeMux, load *overload) {
 	began := time.Now()
 	rpc.Handle(mux, host.PulsePath, func(ctx context.Context, _ struct{}) (host.Vitals, error) {
 		rpc.ShowLoss(ctx)
-		var usage syscall.Rusage
-		err := syscall.Getrusage(syscall.RUSAGE_SELF, &usage)
 		up := time.Since(began)
 		return host.Vitals{
-			Uptime: up, Sampled: up, Own: time.Duration(usage.Utime.Nano() + usage.Stime.Nano()), Cores: threads.Cores(),
+			Uptime: up, Sampled: up, Own: threads.Used(), Cores: threads.Cores(),
 			Refusing: load.isRefusing(), Welcoming: load.isWelcoming(),
-		}, err
+		}, nil
 	})
 }

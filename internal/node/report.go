@@ -33,6 +33,7 @@ func (n *Node) Usage() control.Usage {
 		MemoryBytes:  liveBytes() + int64(handlers)*sched.ConnectionBytes + outside.MemoryBytes,
 		MemoryLimit:  n.Kernel.Limits.MemoryBytes,
 		ProgramBytes: programBytes.Load() + outside.ProgramBytes,
+		SocketsNeed:  n.Features.Hubs.MemoryNeeded(),
 		Outgrown:     outside.Outgrown,
 		QueueTime:    n.Kernel.Scheduler.Gate.Waited(),
 		Shed:         n.Admission.Counts.Shed.Load(),

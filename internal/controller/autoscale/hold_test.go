@@ -39,6 +39,19 @@ func TestTheProgramsOwnMemoryIsNoLoad(t *testing.T) {
 	}
 }
 
+func TestAFleetHasRoomForItsSockets(t *testing.T) {
+	const limit, need = 256 << 20, 10 * 256 << 20
+	for _, first := range []int{10, 20} {
+		steps := follow(first, 600, func(_, nodes int, r *control.Report) {
+			r.Usage.MemoryLimit, r.Usage.SocketsNeed = limit, need/int64(nodes)
+			r.Usage.MemoryBytes = r.Usage.SocketsNeed / 2
+		})
+		if last := steps[599]; last.Size < 14 || last.Size > 17 {
+			t.Errorf("with sockets that fill ten nodes, %d settled on %+v", first, last)
+		}
+	}
+}
+
 func TestAShrinkWaitsForRunningTasks(t *testing.T) {
 	for _, c := range []struct {
 		name string

@@ -45,12 +45,15 @@ func (s Sample) demand() float64 { return observe.Pair{Before: &s.Before, After:
 func (s Sample) shed() float64 { return float64(s.After.Usage.Shed - s.Before.Usage.Shed) }
 
 // memory is the share that the node's load takes of what its program leaves. More nodes would not lessen the program's own.
+// Sockets count by their own share of it, at which new ones are refused.
 func (s Sample) memory() float64 {
 	usage := s.After.Usage
 	if usage.MemoryLimit <= 0 {
 		return 0
 	}
-	return float64(max(usage.MemoryBytes-usage.ProgramBytes, 0)) / float64(usage.MemoryForLoad())
+	used := float64(max(usage.MemoryBytes-usage.ProgramBytes, 0)) / float64(usage.MemoryForLoad())
+	// Safeguard: a fleet is sized so that its nodes take new sockets.
+	return max(used, float64(usage.SocketsNeed)/float64(usage.MemoryLimit))
 }
 
 func (s Sample) requests() float64 {

@@ -1,7 +1,7 @@
 // Package door decides when a gateway takes a new connection of TLS, whose handshake costs it as much as ten requests.
 //
 // Connections wait in the kernel, where they cost nothing, and are taken only as fast as their handshakes can begin. A crowd waits
-// in order. Once that takes too long, the gateway is overloaded. Only the newest are then served, so that no time goes to clients who are
+// in order. Once that takes too long and the queue does not shrink, the gateway is overloaded. Only the newest are then served, so that no time goes to clients who are
 // about to leave, and they get only the processor time that open connections leave, or a sixteenth. journal/gateway-spikes.md has the figures.
 package door
 
@@ -16,11 +16,9 @@ const (
 	// tick is how often a closed door looks again, and waitingEach is how many handshakes keep a core busy for longer.
 	tick, waitingEach = time.Millisecond, 8
 	// While other work waits for the processor in an overload, handshakes rest for restFactor times what they have used, and longestRest at a time.
-	restFactor, longestRest = 15, 100 * time.Millisecond
-	// A process that has used up its quota of processor time is stopped now and then, and seems to have idle cores in between.
-	// So a tick that lasts for stoppedAfter counts as waiting work, for starvedFor.
-	stoppedAfter, starvedFor = 30 * time.Millisecond, time.Second
-	// Refusals rest too, for refusalRest times what refuseAtOnce of them have taken.
+	// They look again every restTick.
+	restFactor, longestRest, restTick = 15, 100 * time.Millisecond, 10 * time.Millisecond
+	// Refusals rest too, for refusalRest times what refuseAtOnce of them have taken, and longer in a process with less than a core.
 	refusalRest, refuseAtOnce = 7, 32
 	// newest is how many connections are never refused.
 	newest = 16
@@ -36,6 +34,9 @@ type Load struct {
 	Spent   func() time.Duration
 	// Saturated reports whether there is work waiting for every core.
 	Saturated func() bool
+	// Quota is how many cores' time the process may use, or zero for all. Used adds up what it has.
+	Quota func() float64
+	Used  func() time.Duration
 }
 
 // queue is the kernel's, of a listener.
@@ -58,11 +59,12 @@ type Listener struct {
 	lastRefusal atomic.Pointer[time.Time]
 
 	rule      rule
+	quota     quota
 	accepts   uint
 	shortened bool
 	// paid is the handshakes' time that has been rested for, or forgiven.
-	paid                 time.Duration
-	nextRefusal, stopped time.Time
+	paid        time.Duration
+	nextRefusal time.Time
 }
 
 // New puts a door before a listener of TCP.
@@ -84,8 +86,10 @@ func (l *Listener) Accept() (net.Conn, error) {
 	if l.accepts++; l.accepts%waitingEach == 0 || l.shortened {
 		runtime.Gosched() // A connection counts as waiting only once its goroutine has run.
 	}
-	for rest := l.rest(); !l.closed.Load() && (rest > 0 || l.load.Waiting() >= waitingEach*l.load.Cores); rest -= l.pause() {
+	l.giveWay()
+	for !l.closed.Load() && l.load.Waiting() >= waitingEach*l.load.Cores {
 		l.shed()
+		time.Sleep(tick)
 	}
 	for {
 		l.shed()
@@ -94,7 +98,7 @@ func (l *Listener) Accept() (net.Conn, error) {
 			return nil, err
 		}
 		waited, left := l.queue.inspect(conn)
-		if l.rule.noteWait(time.Now(), waited); !left {
+		if l.rule.noteWait(time.Now(), waited, l.queue.length); !left {
 			return conn, nil
 		}
 		_ = conn.Close() // Nothing has been read from it.
@@ -109,29 +113,29 @@ func (l *Listener) Close() error {
 	return l.Listener.Close()
 }
 
-// rest is how long the next handshake must give way to other work.
-func (l *Listener) rest() time.Duration {
+// giveWay lets other work have the processor in an overload, for as long as there is such work.
+func (l *Listener) giveWay() {
 	owed := l.load.Spent() - l.paid
-	if l.paid += owed; !l.rule.isOverloaded(time.Now()) || !l.load.Saturated() && time.Since(l.stopped) >= starvedFor {
-		return 0
+	l.paid += owed
+	rest := min(restFactor*owed/time.Duration(l.load.Cores), longestRest)
+	// Safeguard: handshakes rest only while the processor is in use.
+	for ; rest > 0 && !l.closed.Load() && l.rule.isOverloaded(time.Now()) && l.isBusy(); rest -= restTick {
+		l.shed()
+		time.Sleep(min(rest, restTick))
 	}
-	return min(restFactor*owed/time.Duration(l.load.Cores), longestRest)
 }
 
-// pause sleeps for a tick, and returns how much of that other work could use.
-func (l *Listener) pause() time.Duration {
-	began := time.Now()
-	time.Sleep(tick)
-	if took := time.Since(began); took < stoppedAfter {
-		return took
-	}
-	l.stopped = time.Now()
-	return tick
+func (l *Listener) isBusy() bool {
+	return l.quota.isUsedUp(time.Now(), l.load) || l.load.Saturated()
 }
 
 // shed refuses some of the oldest connections, if the rule says so.
 func (l *Listener) shed() {
 	now := time.Now()
+	// Safeguard: an overload ends once nobody waits.
+	if l.shortened && l.queue.length() == 0 {
+		l.rule = rule{}
+	}
 	if l.shortened && !l.rule.isOverloaded(now) {
 		l.shortened = false
 		l.queue.limit(longestQueue)
@@ -154,5 +158,5 @@ func (l *Listener) shed() {
 	l.rule.noteRefusal(now)
 	l.refused.Add(int64(refused))
 	l.lastRefusal.Store(new(now))
-	l.nextRefusal = now.Add(min((1+refusalRest)*time.Since(now), longestRest))
+	l.nextRefusal = now.Add(min(l.quota.stretch((1+refusalRest)*time.Since(now)), longestRest))
 }

@@ -29,6 +29,8 @@ type world struct {
 	arrived   *sync.Cond
 	saturated atomic.Bool
 	pause     atomic.Int64
+	// quota is in cores, and others is the processor time of open connections.
+	quota, others atomic.Int64
 
 	mu          sync.Mutex
 	queued      []*client
@@ -44,7 +46,10 @@ func inWorld(t *testing.T, test func(*testing.T, *world)) {
 		w := &world{most: 4096}
 		w.arrived = sync.NewCond(&w.mu)
 		var spent time.Duration
-		w.door = New(w, Load{Cores: 1, Waiting: func() int { return 0 }, Spent: func() time.Duration { return spent }, Saturated: w.saturated.Load})
+		w.door = New(w, Load{
+			Cores: 1, Waiting: func() int { return 0 }, Spent: func() time.Duration { return spent }, Saturated: w.saturated.Load,
+			Quota: func() float64 { return float64(w.quota.Load()) }, Used: func() time.Duration { return spent + time.Duration(w.others.Load()) },
+		})
 		w.door.queue = w
 		var serving sync.WaitGroup
 		serving.Go(func() {
@@ -175,4 +180,48 @@ func TestHandshakesGiveWayInAnOverloadButGoOn(t *testing.T) {
 			t.Errorf("%d were served in 10 s, where an idle gateway serves %d", served, 10*capacity)
 		}
 	})
+}
+
+func TestACrowdThatIsGettingInIsNotRefused(t *testing.T) {
+	inWorld(t, func(t *testing.T, w *world) {
+		first, _ := w.offer(40*capacity, 100*time.Millisecond)
+		if rest, _ := w.offer(capacity/5, 10*time.Second); w.door.Refused() > 0 || first+rest < 6*capacity {
+			t.Errorf("%d were served, and %d refused", first+rest, w.door.Refused())
+		}
+	})
+}
+
+func TestShortStallsDoNotKeepAnOverloadGoing(t *testing.T) {
+	inWorld(t, func(t *testing.T, w *world) {
+		w.offer(2*capacity, 5*time.Second)
+		var refused int64
+		for i := range 20 {
+			if w.pause.Store(int64(2 * shortWait)); i == 2 {
+				refused = w.door.Refused()
+			}
+			w.offer(capacity/2, calmAfter/2)
+		}
+		if refused == 0 || w.door.Refused() > refused {
+			t.Errorf("%d were refused in the overload, and %d more at half of the capacity", refused, w.door.Refused()-refused)
+		}
+	})
+}
+
+func TestUnderAQuotaHandshakesGetWhatOpenConnectionsLeave(t *testing.T) {
+	const step = 10 * time.Millisecond
+	for others, least := range map[time.Duration]int{0: 80, step / 2: 30, step: 4} {
+		inWorld(t, func(t *testing.T, w *world) {
+			w.quota.Store(1)
+			w.offer(2*capacity, 5*time.Second)
+			served := 0
+			for range 10 * time.Second / step {
+				w.others.Add(int64(others))
+				some, _ := w.offer(2*capacity, step)
+				served += some
+			}
+			if percent := 10 * served / capacity; percent < least || percent > least+15 {
+				t.Errorf("beside work of %v in each %v, handshakes had %d%% of the time", others, step, percent)
+			}
+		})
+	}
 }

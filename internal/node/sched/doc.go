@@ -10,7 +10,7 @@
 //     no turn: see [Reader].
 //  3. The processor. Jobs pass the [Gate] in the order in which they came to the node: two for each core, and more while a core
 //     is idle. A new request is refused once the oldest that has not had a look at its cell has waited for maxGateWait.
-//     If that goes on, the node is in a flood, and keeps only the newest requests, until it has not had to refuse any for a moment.
+//     If that goes on, the node is in a flood, and keeps only the newest requests, until it has caught up.
 //
 // # Shares
 //

@@ -8,8 +8,8 @@ const (
 	floodAfter = time.Second
 	// floodWait is then how long a request may wait in the lobby.
 	floodWait = 50 * time.Millisecond
-	// floodEnds is how long it must have refused none to be as patient as before.
-	floodEnds = 500 * time.Millisecond
+	// It is as patient as before once floodEnds has passed, unless it has again been refusing for floodGoesOn without catching up.
+	floodEnds, floodGoesOn = 500 * time.Millisecond, 200 * time.Millisecond
 )
 
 // flood tells an overload that lasts from a backlog that will end. A long queue serves no more requests than a short one, so in
@@ -27,7 +27,8 @@ func (f *flood) noteRefusal(now time.Time) {
 	if f.began.IsZero() {
 		f.began = now
 	}
-	if now.Sub(f.began) >= floodAfter || f.isOn(now) {
+	// Safeguard: short stalls do not keep a flood going.
+	if behind := now.Sub(f.began); behind >= floodAfter || behind >= floodGoesOn && f.isOn(now) {
 		f.lately = now
 	}
 }

@@ -95,3 +95,19 @@ func TestTheBacklogOfAFailoverIsNoFlood(t *testing.T) {
 		}
 	})
 }
+
+func TestShortStallsDoNotKeepAFloodGoing(t *testing.T) {
+	onOneCore(t, func(t *testing.T, n *oneCore) {
+		n.offer(2, 4*time.Second)
+		later := 0
+		for i := range 50 {
+			n.requests.Go(func() { n.compute(180 * time.Millisecond) })
+			if _, refused, _ := n.offer(.5, 400*time.Millisecond); i >= 5 {
+				later += refused
+			}
+		}
+		if later > 0 {
+			t.Errorf("at half of its capacity, it refused %d requests from 2 to 20 s after the flood", later)
+		}
+	})
+}

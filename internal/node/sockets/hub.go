@@ -107,11 +107,19 @@ func (hs *Hubs) admit(c *kernel.Call, id string) error {
 	return nil
 }
 
-// socketsThatFit is how many a node's memory holds, if so many cells have some. They and those cells get half of it.
+// Sockets and their cells get one of memoryParts. Their costs were measured: journal/bug-sockets-outgrow-a-small-node.md.
+const socketBytes, cellBytes, memoryParts = 10 << 10, 20 << 10, 2
+
+// socketsThatFit is how many a node's memory holds, if so many cells have some.
 func socketsThatFit(memoryBytes int64, cells int) int {
-	// These were measured: journal/bug-sockets-outgrow-a-small-node.md.
-	const socketBytes, cellBytes = 10 << 10, 20 << 10
-	return int(max(memoryBytes/2-int64(cells)*cellBytes, 0) / socketBytes)
+	return int(max(memoryBytes/memoryParts-int64(cells)*cellBytes, 0) / socketBytes)
+}
+
+// MemoryNeeded is the least limit of memory under which all the sockets would have been admitted.
+func (hs *Hubs) MemoryNeeded() int64 {
+	hs.mu.Lock()
+	defer hs.mu.Unlock()
+	return memoryParts * (hs.sockets.Load()*socketBytes + int64(len(hs.cells))*cellBytes)
 }
 
 // enrol makes a member of a socket whose opening has been committed. A pass would do so only after the store has answered.

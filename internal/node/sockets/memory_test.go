@@ -26,6 +26,9 @@ func TestANodeTakesNoMoreSocketsThanItsMemoryHolds(t *testing.T) {
 			if held := opened * socketBytes; held > memory/2 || held < memory/3 {
 				t.Errorf("a node of %d MiB took %d sockets on up to %d cells", memory>>20, opened, cells)
 			}
+			if need := w.Node.Usage().SocketsNeed; need < memory*98/100 || need > memory*101/100 {
+				t.Errorf("a node of %d bytes that is full of sockets says that they need %d", memory, need)
+			}
 			w.Expect(w.Handshake("room0", "/accept", "last"), "refused: the node is overloaded: it has as many sockets as its limits.memory holds")
 			time.Sleep(time.Second) // The gate's watcher ends a tick after its last waiter.
 		})

@@ -247,6 +247,8 @@ type Usage struct {
 	MemoryLimit int64 `json:"memoryLimit"`
 	// ProgramBytes is the part of MemoryBytes that the program held when it started. Every node holds it, whatever its load.
 	ProgramBytes int64 `json:"programBytes,omitempty"`
+	// SocketsNeed is the least MemoryLimit that admits the node's sockets.
+	SocketsNeed int64 `json:"socketsNeed,omitempty"`
 	// Outgrown counts the guests that have been replaced for their memory.
 	Outgrown int `json:"outgrown,omitempty"`
 	// QueueTime adds up requests' waits for the node's capacity, and Shed counts

@@ -98,6 +98,9 @@ func (l *Listener) Accept() (net.Conn, error) {
 			return nil, err
 		}
 		waited, left := l.queue.inspect(conn)
+		if left {
+			l.rule.noteLeft()
+		}
 		if l.rule.noteWait(time.Now(), waited, l.queue.length); !left {
 			return conn, nil
 		}

@@ -225,3 +225,19 @@ func TestUnderAQuotaHandshakesGetWhatOpenConnectionsLeave(t *testing.T) {
 		})
 	}
 }
+
+func TestAQueueThatShrinksByClientsWhoLeftIsAnOverload(t *testing.T) {
+	for _, left := range []bool{false, true} {
+		var r rule
+		var now time.Time
+		for queued := 4000; queued > 1000; queued-- {
+			if now = now.Add(time.Millisecond); left {
+				r.noteLeft()
+			}
+			r.noteWait(now, patience, func() int { return queued })
+		}
+		if r.isOverloaded(now) != left {
+			t.Errorf("clients had left: %v, and it is overloaded: %v", left, !left)
+		}
+	}
+}

@@ -39,6 +39,9 @@ func (r *rule) drains(queued int) bool {
 	return r.longest-queued >= max(r.longest/drainParts, leastDrain)
 }
 
+// noteLeft says that a client has given up. That does not count as getting in.
+func (r *rule) noteLeft() { r.longest-- }
+
 // noteFresh says that no old connection is left.
 func (r *rule) noteFresh() { r.waited, r.behind, r.longest = 0, 0, 0 }
 

@@ -18,7 +18,7 @@ const (
 	// While other work waits for the processor in an overload, handshakes rest for restFactor times what they have used, and longestRest at a time.
 	// They look again every restTick.
 	restFactor, longestRest, restTick = 15, 100 * time.Millisecond, 10 * time.Millisecond
-	// Refusals rest too, for refusalRest times what refuseAtOnce of them have taken, and longer in a process with less than a core.
+	// Refusals rest too, for refusalRest times what refuseAtOnce of them have taken.
 	refusalRest, refuseAtOnce = 7, 32
 	// newest is how many connections are never refused.
 	newest = 16
@@ -161,5 +161,5 @@ func (l *Listener) shed() {
 	l.rule.noteRefusal(now)
 	l.refused.Add(int64(refused))
 	l.lastRefusal.Store(new(now))
-	l.nextRefusal = now.Add(min(l.quota.stretch((1+refusalRest)*time.Since(now)), longestRest))
+	l.nextRefusal = now.Add(min((1+refusalRest)*time.Since(now), longestRest))
 }

@@ -29,11 +29,3 @@ func (q *quota) isUsedUp(now time.Time, load Load) bool {
 	q.looked, q.used = now, used
 	return q.spare < 0
 }
-
-// stretch returns how long the process takes to earn that much time of one thread.
-func (q *quota) stretch(span time.Duration) time.Duration {
-	if q.cores == 0 || q.cores >= 1 {
-		return span
-	}
-	return time.Duration(float64(span) / q.cores)
-}

@@ -32,3 +32,8 @@ In one run on a busy machine, a node of 256 MiB was offered 12,000 sockets with 
 Its processes peaked at 206 to 225 MiB. No socket was closed, and none of 20 requests a second failed.
 
 **Test.** `TestANodeTakesNoMoreSocketsThanItsMemoryHolds`.
+
+**The autoscaler did not know of the bound.** It aims for 75% of the memory, and sockets are refused at 50%. So it shrank a fleet whose sockets fill ten nodes to nine.
+Nodes now report the limit that their sockets need, and the scaler takes the larger of the two shares (`TestAFleetHasRoomForItsSockets`).
+
+In one run, 4,000 sockets on two nodes of 128 MiB were handed to one, whose bound is 2,184, and that was then killed. No socket was closed, and no request failed. The node peaked at 154 MiB.

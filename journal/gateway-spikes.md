@@ -52,6 +52,29 @@ None of 40 requests a second failed meanwhile. With the last design, all of 8,00
 
 Gateways [already shared session tickets](crowds-of-connections.md#the-gateways-changes). These clients resume no session.
 
+## What an independent tester changed
+
+The tester (a model) looked for refusals without an overload. Each change has a test in virtual time.
+
+| what was wrong | change |
+| --- | --- |
+| A crowd that needed over 2.5 s was refused, though it was getting in. | A queue that loses an eighth in those 2 s is no overload. Clients that have left do not count: with them, one run's gateway never began to refuse. |
+| A stall of 0.1 s refused some connections, and each refusal kept the overload going for another second. | An overload also ends when the queue is empty. |
+| A stop under a quota made handshakes rest for a second, also if they had used that quota themselves. Each rest was served out, whatever else there was to do. | The door compares the process's processor time with its quota, and ends a rest once there is some to spare. It looks every 10 ms, and not every 1. |
+
+These are single runs on a busy machine.
+
+| | before | after |
+| --- | --- | --- |
+| 2,000 sockets at once, on 0.2 cores and three threads: all were in after | 39 s | 27 s |
+| clients apart, on 0.15 cores: share served at twice the capacity, and at "ten times" | 84%, 72% | 82%, 75% |
+| the same: failures ended after | 3 s, 5 s | 6 s, 6 s |
+
+In both "after" runs, refusals were slowed in step with the quota. That gained nothing in the second, and may explain the later recovery, so it was taken out.
+For one pool, 49% was served at twice the capacity. Refusing four times as many at once, with half the rest, gave 48%, and was not kept.
+
+With a connection for each request, and a usual load that kept the gateway over 80% busy, some were still refused 25 s after a spike, before the changes and after. At 70% it recovered within 10 s.
+
 ## Readiness
 
 An overloaded gateway still serves most of its capacity. If all of them left the balancer, none would. So one is unready only while, for each overloaded gateway, another is ready and under half busy.

@@ -36,5 +36,13 @@ The share served is therefore for each second of the node's own processor time, 
 We had not counted the line behind the lobby. Its eight jobs a core suit handlers of microseconds, and with slow ones were most of the wait. The shares of the first design were over 100%, since the machine sped up, and are left out.
 In virtual time, `TestAFloodedNodeServesQuicklyAndRefusesTheRestAtOnce` has 95% served, and no request over 150 ms.
 
-**The first three seconds of an overload are as slow as before,** with waits of up to 2 s. That is the price of not refusing a backlog. A new node in a deploy has those seconds again, which was not run.
+**The first three seconds of an overload are as slow as before,** with waits of up to 2 s. That is the price of not refusing a backlog. A new node in a deploy has those seconds again.
 One cell's own queue is still bounded at 3 s.
+
+## Short stalls kept a flood going
+
+An independent tester (a model) found that any refusal renewed a flood. So after one, a node at half of its capacity that stood still for 180 ms in every 400 went on refusing: 252 of 1,800 requests in virtual time, with no end.
+A flood is now renewed only by refusals that have gone on for 200 ms without the lobby emptying. `TestShortStallsDoNotKeepAFloodGoing` has none refused.
+
+In one run of real processes on half a core, twice the capacity was offered. The node served all of its capacity, with a p99 of 0.4 to 0.5 s, and refused nothing from a second after the load fell.
+A deploy under that load completed in 6 s. For the ten seconds around it, 70% of the capacity was served, since both nodes shared the half core.

@@ -139,13 +139,13 @@ A model that had not written wills read the code against the invariants, and tri
 
 | tried | outcome |
 | --- | --- |
-| Recorded traffic, with rollouts in a row. Givers and heirs were killed or paused as a step or a carrying began, beside partitions, lost replies, wiped hosts, and dead relays and leaders. Every cell was then read from the store alone. | Two runs, of 100 and 150 s, with 32 and 43 wills. The records fit the promises. |
+| Recorded traffic, with rollouts in a row. Givers and heirs were killed or paused as a step or a carrying began, beside partitions, lost replies, wiped hosts, and dead relays and leaders. Every cell was then read from the store alone. | Three runs, of 100 to 150 s, with 115 wills. The records fit the promises. |
 | The same after an upgrade from 0.5.0 under traffic, with deploys of both versions' programs in turn, two of them urgent | One run, with 15 wills. The record fits. |
-| A purge of a cell that was only in a carried tail, beside rollouts; `--before-release` and `--at`; a backup; 19 rollouts in a row; a new gateway without a leader; shrinking to one node; deleting a fleet | Every cell was right, and the purged bytes were nowhere. |
+| A purge of a cell that was only in a carried tail, beside rollouts; `--before-release` and `--at`; a backup; 19 rollouts in a row; a new gateway without a leader; shrinking to one node; deleting a fleet; `store move`; `cluster fork` | Every cell was right, and the purged bytes were nowhere. |
 | All nodes die two wills deep, their release no longer starts, and the fleet is rolled back to 0.5.0 | That program's fencers recovered every cell. |
 
 **The seeds never made a chain.** A node makes one will and then carries nothing, and reckless runs keep their nodes. In 40 s of those, a lease came to lag one will 47 times, and never two.
-`Seeds/Successions` and `Seeds/Inherited` mostly hand over to new nodes. In the same time the first made 575 leases lag, by up to ten wills. Neither has failed.
+`Seeds/Successions` and `Seeds/Inherited` mostly hand over to new nodes. In the same time the first made 575 leases lag, by up to ten wills. 150 and 100 fresh seeds passed.
 
 **A purge waited for ever.** A giver was killed after its will, during a rollback to 0.5.0. The leader asks a node of the newest release to delete such a log, and that one called the record damaged.
 Preferring a newer sweeper would fail once none is left. So the leader now deletes a log that is refused for its format. It has no client for relays and seals the node's lanes, which is rare enough.
@@ -153,5 +153,7 @@ Preferring a newer sweeper would fail once none is left. So the leader now delet
 **OPS4 is real, and was called damage.** To show it, give the store 200 ms, stop giver and heir once the heir's tail object appears, keep their program from starting, roll back to 0.5.0 and kill them.
 The ranges stayed down, and the status said to put the log back. Deploying a program of 0.6.0 brought back every cell, and the status now says to do that. While the giver's own release starts, its replacement recovers it.
 The leader cannot complete the mark itself, since that takes packs.
+
+**A will could outgrow its readers.** The roles read no record of over 1 MiB, and ranges never merge. By calculation, a fleet that shrank from 1,000 nodes to one could make such a will. A giver of over 16,384 ranges now uses packs.
 
 **Changed tests.** `deployIntoPacks` and `withoutWills` keep each check and limit. In the fault suite they cover only the rollout of a set-up, so later ones make wills.

@@ -13,6 +13,9 @@ import (
 
 // mayWill reports whether a handoff of some holdings is to end with a will. It does so once at most. The caller has the turns.
 func (g *giver) mayWill(holdings []*holding) bool {
+	if len(holdings) > lease.MostWilled {
+		return false
+	}
 	lagsTooFar := func(h *holding) bool { return h.lease().Value.Wills >= lease.MostWills }
 	// Longer tails would be packed at the heir's first checkpoint anyway.
 	return !g.Confined && tailBytesOf(holdings) <= 2*g.KeptBytes && !slices.ContainsFunc(holdings, lagsTooFar) && g.table.beginWill(holdings)

@@ -25,6 +25,9 @@ const CarriedSlot = 0
 // MostWills is the most by which a stored lease may lag. Each costs a reader one round trip.
 const MostWills = 16
 
+// MostWilled is the most ranges in a will. The roles refuse a record of over cluster.DataCap, and could then resolve none of its leases.
+const MostWilled = 1 << 14
+
 // NodeKey is where a node's record is stored.
 func NodeKey(node string) string { return "nodes/" + node }
 

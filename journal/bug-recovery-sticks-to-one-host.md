@@ -20,11 +20,27 @@ Giving up on the taker was not built. It may hold some of the ranges already, an
 
 ## Cost
 
-A recovery that needs over 15 s may move to a host that lacks the files.
+A recovery that shows no progress for 15 s may move to a host that lacks the files.
 
 ## Tests
 
 `TestARecoveryLeavesHostsThatLackAPartOfTheStore`, in internal/sim.
+
+## A recovery that got on was begun again
+
+An independent tester of the storms' mends (a model) had the simulation's store swap one lease in two seconds. Once a taker held some of the ranges, each order that ran out of time started *another* node, which raced it for the rest.
+
+A node now reports how many slots it has read, tails it has saved and leases it has moved for lost nodes. The order's time runs from the last report in which that rose. It then has as long again as it had been getting on.
+Without that addition, pauses between the node's own retries still ended it, and four nodes began.
+
+| the store's other calls | before: nodes that began, and virtual time | after |
+| --- | --- | --- |
+| are reset | 3, in 58 s | 1, in 45 s |
+| hang | 5, in 107 s; 83 s at an earlier commit | 1, in 107 s |
+
+Against calls that hang, further nodes were further tries, and could be faster. A host that lacks a part of the store is left after 16 s in its test.
+**Not counted** are reads of lanes, which relays mostly make, and the bytes of one long call. So a recovery that spends its whole time in those is still ordered again. A preview's count is not believed.
+It was not run on real processes with a slow link. The test is `TestARecoveryThatGetsOnIsNotBegunAgainElsewhere`.
 
 ## SERVE20: A node that saves but cannot read
 

@@ -56,6 +56,8 @@ A host is **strained** while it is short of cores for its starts, or its request
 Checkpoints are not held, since logs must be trimmed. Nor are a successor's copies, which already take only [the time that requests leave](../internal/engine/governor/leftover.go). On a host that is not strained nothing has changed.
 Unit tests show these rules. **What they gain users is not measured.**
 
+In one run by an independent tester (a model), three fleets deployed at once on a host of 0.6 cores whose requests queued. They were compared in turn, at least two of them in a second try, and all were done in 75 s. No request failed.
+
 A second try of a comparison ran at a node's priority (STORM7). Every try now runs at the low one, and the order's field is gone. The 200 fleets were not run again.
 
 ## Quotas (SERVE84)
@@ -87,6 +89,6 @@ Each timeout, retry and fall-back of the controller's hosts, orders and repairs,
 | Watches, reports, roll calls and pulses | One is under way at a time, and a failure backs off. |
 | A program's download | It is shared by all who ask, goes on when they leave, and is given up only if nothing comes. |
 | Warm copies | They back off up to 30 minutes. |
-| A recovery that needs over 15 s | It [moves to another host](bug-recovery-sticks-to-one-host.md) and begins again, with twice the patience. On links of 16 Mbit/s, with a change of leader, 90 MB took 86 s and five orders, where the bytes need 45. No report shows its pace. Left. |
+| A recovery that needs over 15 s | It [moves to another host](bug-recovery-sticks-to-one-host.md) and begins again, with twice the patience. On links of 16 Mbit/s, with a change of leader, 90 MB took 86 s and five orders, where the bytes need 45. Since then, one that [reports progress](bug-recovery-sticks-to-one-host.md#a-recovery-that-got-on-was-begun-again) keeps its order. |
 | A rollback's trial, and the 10 s for `node --version` | Timed by the clock. The first fails once and is not repeated. The second would need a host with next to no processor. Left. |
 | A replacement that is 1.5 s late, while the lost node has peers | The peers take the cells, and the start is thrown away. That costs one start, and serves users sooner. Left. |

@@ -87,7 +87,7 @@ func (r *runner) dispatch(order observe.Order) {
 	}
 	answered := r.traceOrder(order)
 	t.spawn(func() {
-		err := r.sendTaking(send, patience, trips, needs...)
+		err := r.sendTaking(send, patience, trips, r.progressOf(order), needs...)
 		r.learn(func() {
 			answered()
 			if r.known.End(order, err) {
@@ -102,12 +102,23 @@ func (r *runner) dispatch(order observe.Order) {
 }
 
 func (r *runner) send(send call, patience time.Duration, needs ...context.Context) error {
-	return r.sendTaking(send, patience, timing.OrderTrips, needs...)
+	return r.sendTaking(send, patience, timing.OrderTrips, noProgress, needs...)
 }
 
-// sendTaking is send for an order that takes so many round trips of the store.
-func (r *runner) sendTaking(send call, patience time.Duration, trips int, needs ...context.Context) error {
-	ctx, cancel := r.term.stretchedTimeout(r.ctx, patience, trips)
+// progressOf tells when a recovery last got on. If that ran out of time, another node would be started, and begin the same work beside it.
+func (r *runner) progressOf(order observe.Order) func() time.Duration {
+	if order.Kind != action.Recover {
+		return noProgress
+	}
+	return func() (at time.Duration) {
+		r.note(func() { at = order.Peer.GotOn })
+		return at
+	}
+}
+
+// sendTaking is send for an order that takes so many round trips of the store, and whose time begins anew when it gets on.
+func (r *runner) sendTaking(send call, patience time.Duration, trips int, gotOn func() time.Duration, needs ...context.Context) error {
+	ctx, cancel := r.term.idleTimeout(r.ctx, patience, trips, gotOn)
 	defer cancel()
 	for _, needed := range needs {
 		defer context.AfterFunc(needed, cancel)()

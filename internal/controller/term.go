@@ -110,10 +110,17 @@ func (t *term) timeout(ctx context.Context, d time.Duration) (context.Context, c
 
 // stretchedTimeout is timeout for work that takes so many round trips of the store, which may slow down meanwhile.
 func (t *term) stretchedTimeout(ctx context.Context, d time.Duration, trips int) (context.Context, context.CancelFunc) {
+	return t.idleTimeout(ctx, d, trips, noProgress)
+}
+
+func noProgress() time.Duration { return 0 }
+
+// idleTimeout is stretchedTimeout, counted from when the work last got on. It has as long again as it had by then, since that much would be lost.
+func (t *term) idleTimeout(ctx context.Context, d time.Duration, trips int, gotOn func() time.Duration) (context.Context, context.CancelFunc) {
 	ctx, cancel := context.WithCancelCause(ctx)
-	due := t.now() + d
+	began := t.now()
 	stop := t.config.Clock.AfterFunc(d, func() {
-		for t.now() < due+timing.Trips(trips, t.store.Latency()) && ctx.Err() == nil {
+		for t.now() < began+2*max(gotOn()-began, 0)+d+timing.Trips(trips, t.store.Latency()) && ctx.Err() == nil {
 			t.sleep(ctx, timing.Sample, nil)
 		}
 		cancel(context.DeadlineExceeded)

@@ -62,7 +62,9 @@ func TestAStarvedStoreProcessOnlyDelaysARollout(t *testing.T) {
 func init() {
 	stray := removal{"a stray error of the store excuses no node", "case hung:", "case hung, err != nil:"}
 	stalled := removal{"a recovery that keeps failing moves to another host", "n.Source != nil", "false"}
-	mutants = append(mutants, stray, stalled)
+	getsOn := removal{"a recovery that gets on is not late", "!o.Confined", "false"}
+	mutants = append(mutants, stray, stalled, getsOn)
+	scripted[getsOn.safeguard] = "TestARecoveryThatGetsOnIsNotBegunAgainElsewhere"
 	scripted[stray.safeguard], scripted[stalled.safeguard] = "TestStrayErrorsOfTheStoreKeepNoCutOffNodeInPlace", "TestARecoveryLeavesHostsThatLackAPartOfTheStore"
 }
 
@@ -82,6 +84,38 @@ func TestARecoveryLeavesHostsThatLackAPartOfTheStore(t *testing.T) {
 				}
 				lost.kill()
 				b.awaitRecovery(30*time.Second, lost)
+			})
+		})
+	}
+}
+
+func TestARecoveryThatGetsOnIsNotBegunAgainElsewhere(t *testing.T) {
+	for name, reset := range map[string]time.Duration{"calls hang": 0, "calls are reset": time.Millisecond} {
+		t.Run(name, func(t *testing.T) {
+			scenario(t, 3, func(b *testbed) {
+				b.serve(3, "")
+				b.Run(20 * time.Second)
+				lost, usual, free, takers := b.holders()[0], b.Fate, b.Now(), map[*world.Process]bool{}
+				// The store swaps a lease every two seconds.
+				b.Fate = func(m world.Message, random *rand.Rand) world.Fate {
+					f := usual(m, random)
+					if m.To == b.store && m.Verb == "PUT" && strings.Contains(m.Subject, "leases/") {
+						now := b.Now()
+						b.set(func() {
+							if takers[m.From] = true; now < free {
+								f.Lost, f.Reset = true, reset
+							} else {
+								free = now + 2*time.Second
+							}
+						})
+					}
+					return f
+				}
+				lost.kill()
+				b.awaitRecovery(3*time.Minute, lost)
+				if len(takers) != 1 {
+					t.Errorf("%d nodes began the recovery", len(takers))
+				}
 			})
 		})
 	}

@@ -88,6 +88,8 @@ type Node struct {
 	Swept  bool
 	Damage string
 	Stalls Stalls
+	// GotOn is when it last reported progress in recovering another node.
+	GotOn time.Duration
 
 	// serves has the node's ranges, and whether it reports each. It first reported one at servingSince.
 	serves       map[keyspace.Range]bool

@@ -144,6 +144,10 @@ func (o *Fleet) Answered(n *Node, order control.ReportOrder, asked time.Duration
 	if n.Retiring != 0 && !o.Confined && report.Storage.Unsettled < n.Said().Storage.Unsettled {
 		n.Retiring = o.Now
 	}
+	// Safeguard: a recovery that gets on is not late.
+	if !o.Confined && report.Storage.RecoverySteps > n.Said().Storage.RecoverySteps {
+		n.GotOn = o.Now
+	}
 	n.Report, n.Asked, n.SilentSince = report, asked, 0
 	if unseen {
 		o.raiseBarrier(false, false)

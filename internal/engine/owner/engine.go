@@ -5,6 +5,7 @@ import (
 	"errors"
 	"log/slog"
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/semaphore"
@@ -51,6 +52,8 @@ type life struct {
 	number     *number
 	departures *departures
 	unread     unreadPacks
+	// recoverySteps is as in control.Storage.
+	recoverySteps atomic.Int64
 }
 
 // Engine implements engine.Engine and Peer, by passing each call to the job that it is for.

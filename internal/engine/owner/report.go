@@ -26,7 +26,7 @@ func (r *reporter) report(o control.ReportOrder) control.Report {
 	holdings, version := r.table.versioned()
 	s := control.Storage{
 		RangesVersion: version, DiskBytes: r.shelf.Bytes(), CachedBytes: r.cache.size() + r.heir.size(),
-		RestoredBytes: r.copier.restored.Load(), CopiedBytes: r.copier.copied.Load(),
+		RestoredBytes: r.copier.restored.Load(), CopiedBytes: r.copier.copied.Load(), RecoverySteps: r.recoverySteps.Load(),
 	}
 	r.damage.describe(holdings, &s)
 	s.LogNext, s.LogLag = r.journal.Progress()

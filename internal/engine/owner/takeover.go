@@ -244,9 +244,18 @@ func (t *taker) readAhead(current lease.Record, to lease.Node, dir string) *task
 	})
 }
 
+// step counts a part of a recovery, unless that has failed.
+func (t *taker) step(err error) error {
+	if err == nil {
+		t.recoverySteps.Add(1)
+	}
+	return err
+}
+
 func (t *taker) evidence(o control.RecoverOrder) nodelog.Evidence {
+	pace := func(ctx context.Context, read func() error) error { return t.step(t.governor.RequestBeyondShare(ctx, read)) }
 	// Safeguard: the last report as the log's least end.
-	known := nodelog.Evidence{Relays: t.relays, SilentRelays: o.SilentRelays, Quiet: o.Quiet, LogNext: o.LogNext, Pace: t.governor.RequestBeyondShare}
+	known := nodelog.Evidence{Relays: t.relays, SilentRelays: o.SilentRelays, Quiet: o.Quiet, LogNext: o.LogNext, Pace: pace}
 	if t.Confined { // A lost host may have had dozens of previews, whose logs are all in their own slots.
 		known.Reads = previewReads
 	}
@@ -356,7 +365,7 @@ func (t *taker) takeOver(current lease.Record, log *nodelog.EndedLog, departed n
 	if len(tail) == 0 { // It makes no request, and so says nothing of the store's pace.
 		err = prepare()
 	} else {
-		err = t.governor.Request(governor.Writing(t.ctx), prepare)
+		err = t.step(t.governor.Request(governor.Writing(t.ctx), prepare))
 	}
 	if next.TakenFrom, err = current.Value.Holder.Name, cmp.Or(err, awaitNote(log)); err == nil {
 		// Safeguard: a takeover that follows the read lease.
@@ -366,7 +375,7 @@ func (t *taker) takeOver(current lease.Record, log *nodelog.EndedLog, departed n
 		// Requests wait for this alone, so it goes before any read that is still queued.
 		err = t.governor.Request(governor.Urgent(governor.Writing(t.ctx)), func() (err error) {
 			grant, err = lease.Swap(t.ctx, t.Store, current, next)
-			return err
+			return t.step(err)
 		})
 	}
 	return grant, errors.Join(err, indexed.wait(t.ctx))

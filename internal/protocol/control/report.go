@@ -123,6 +123,8 @@ type Storage struct {
 	// RestoredBytes came from the store, and CopiedBytes from other nodes.
 	RestoredBytes int64 `json:"restoredBytes,omitempty"`
 	CopiedBytes   int64 `json:"copiedBytes,omitempty"`
+	// RecoverySteps counts the slots that it has read for lost nodes, and the tails that it has saved and the leases that it has moved for them.
+	RecoverySteps int64 `json:"recoverySteps,omitempty"`
 	// NextWake is the time of the earliest timer in Unix milliseconds, or zero.
 	NextWake int64 `json:"nextWake,omitempty"`
 	// NextExpiry is when a preview's one range next has history to delete, in the same way.

@@ -253,7 +253,9 @@ func (t *taker) step(err error) error {
 }
 
 func (t *taker) evidence(o control.RecoverOrder) nodelog.Evidence {
-	pace := func(ctx context.Context, read func() error) error { return t.step(t.governor.RequestBeyondShare(ctx, read)) }
+	pace := func(ctx context.Context, read func() error) error {
+		return t.step(t.governor.RequestBeyondShare(ctx, read))
+	}
 	// Safeguard: the last report as the log's least end.
 	known := nodelog.Evidence{Relays: t.relays, SilentRelays: o.SilentRelays, Quiet: o.Quiet, LogNext: o.LogNext, Pace: pace}
 	if t.Confined { // A lost host may have had dozens of previews, whose logs are all in their own slots.

@@ -58,6 +58,53 @@ func TestAReleaseIsNotBlamedForAWarmUpThatTheOldOneHadToo(t *testing.T) {
 	}
 }
 
+// Both releases warm up on one route for 5 s. The new one also has a fault on another, which must hold it from its first calls.
+func TestAWarmUpHidesNoOtherFault(t *testing.T) {
+	const cold, born = 5 * time.Second, time.Minute
+	for name, c := range map[string]struct {
+		fails func(age time.Duration) bool
+		// The release must not look good from one age on, and must have its verdict by another.
+		heldFrom, judgedBy time.Duration
+	}{
+		"a route that never works":     {func(time.Duration) bool { return true }, slice, 3 * cold},
+		"a route that fails, in turns": {func(age time.Duration) bool { return age/slice%4 != 1 }, slice, 3 * cold},
+		"a route that works once":      {func(age time.Duration) bool { return age != 4*time.Second }, slice, 3 * cold},
+		"a route that ceases to work":  {func(age time.Duration) bool { return age > time.Second }, slice, 2 * cold},
+		"no fault":                     {func(time.Duration) bool { return false }, time.Hour, 0},
+	} {
+		trial := Case{Ready: true, Trial: NewTrial(newRelease, oldRelease)}
+		trial.New.All.Requests = 1000
+		tallies, judged := [...]*evidence.Tally{oldRelease: evidence.NewTally(), newRelease: evidence.NewTally()}, time.Duration(0)
+		for now := slice; now < 2*born && judged == 0; now += slice {
+			ages := [...]time.Duration{oldRelease: now, newRelease: now - born}
+			for release := oldRelease; release <= newRelease && ages[release] > 0; release++ {
+				age := ages[release]
+				for route, fails := range map[string]bool{"GET /cached": age < cold, "POST /pay": release == newRelease && c.fails(age)} {
+					for cell := range 50 {
+						call := evidence.Call{Route: route, Cell: fmt.Sprint(release, cell, now/time.Second%4), At: age, Took: time.Millisecond}
+						if call.Ending = evidence.Success; fails {
+							call.Ending = evidence.Failure
+						}
+						tallies[release].Add(&call)
+					}
+				}
+				if node := fmt.Sprint(release); now >= born {
+					trial.Trial.Add(node, release, &control.Report{Evidence: new(tallies[release].Report(trial.Trial.Known(node), nil))}, now, limits)
+				}
+			}
+			switch found, age := Judge(trial, limits), ages[newRelease]; {
+			case found.Outcome == Bad:
+				judged = age
+			case found.Outcome == Good && age >= c.heldFrom:
+				t.Errorf("%s: it looks good at the age of %v", name, age)
+			}
+		}
+		if judged > c.judgedBy || judged == 0 && c.judgedBy != 0 {
+			t.Errorf("%s: the verdict came at the age of %v", name, judged)
+		}
+	}
+}
+
 func TestRefusalsThatWereAcceptedAreNoVerdict(t *testing.T) {
 	for route, blamed := range map[string]bool{"GET /notes": false, compare.AdmitRoute: false, "GET /other": true} {
 		worst, _ := lives(Case{MeantRefusals: []string{route}}, func(release int, _ time.Duration) (evidence.Ending, time.Duration) {

@@ -69,7 +69,7 @@ func newPart(release int) part { return part{release, map[evidence.Key]evidence.
 
 // NewTrial begins a trial. Old is zero if there is no release to compare with.
 func NewTrial(release, old int) *Trial {
-	t := &Trial{New: release, Old: old, byKey: map[evidence.Key]*line{}, nodes: map[string]*source{}, warmUp: warmUp{old: map[string]time.Duration{}}}
+	t := &Trial{New: release, Old: old, byKey: map[evidence.Key]*line{}, nodes: map[string]*source{}, warmUp: newWarmUp()}
 	for w := range evidence.Works {
 		t.line(evidence.Key{Work: w})
 	}

@@ -98,8 +98,10 @@ func (r Runs) CompareButWording(words Words, usage Usage) (o Observation) {
 		r.New.ReachedOut = r.New.Ending != r.Old.Ending
 	case r.New.ReachedOut && !oldReached:
 		o.Compared = true
-		o.differs(network, "", "")
-		return o
+		if o.differs(network, "", ""); r.New.Ending != r.Old.Ending { // It may only lack the call's answer.
+			return o
+		}
+		r.New.ReachedOut = false
 	case r.Old.ReachedOut != r.Again.ReachedOut:
 		o.noise(network)
 	}
@@ -113,8 +115,11 @@ func (r Runs) CompareButWording(words Words, usage Usage) (o Observation) {
 		o.Skip = OutOfDate
 	default:
 		o.Compared = true
-		if r.compareEndings(&o) {
+		r.compareEndings(&o)
+		if r.shouldAnswerAlike() {
 			r.compareAnswers(&o, words, usage)
+		}
+		if r.shouldWriteAlike() {
 			r.compareWrites(&o, words)
 			r.compareWork(&o)
 		}
@@ -135,21 +140,36 @@ func (r Runs) NeedNetwork() bool {
 	return slices.ContainsFunc(all, reached) && slices.ContainsFunc(all, unlikeReal)
 }
 
-// compareEndings reports whether all three are the same.
-func (r Runs) compareEndings(o *Observation) bool {
+func (r Runs) compareEndings(o *Observation) {
 	was, now := r.Old.Ending, r.New.Ending
 	switch {
 	case was != r.Again.Ending:
 		o.noise(status)
 		o.noise(letsIn)
 	case was == now:
-		return true
 	case !was.serves() && now.serves():
 		o.differs(letsIn, string(was), string(now))
 	default:
 		o.differs(status, string(was), string(now))
 	}
-	return false
+}
+
+// Somebody may accept another status alone. So it hides only what follows from it, as that a refusal has no body and writes nothing.
+
+// shouldAnswerAlike reports whether the endings leave the answers to be compared.
+func (r Runs) shouldAnswerAlike() bool {
+	was, now := r.Old.Ending, r.New.Ending
+	return was == r.Again.Ending && (was == now || was.serves() && now.serves())
+}
+
+// shouldWriteAlike does so for the writes.
+func (r Runs) shouldWriteAlike() bool {
+	was, now := r.Old.Ending, r.New.Ending
+	return was == r.Again.Ending && (was == now || was.Works() && now.Works() || now.Refuses() && r.New.hasEffect())
+}
+
+func (o Outcome) hasEffect() bool {
+	return o.DeletesCell || len(o.Tables)+len(o.Timers)+len(o.Cancelled)+len(o.Letters)+len(o.Entries)+len(o.Sent)+len(o.Broadcast)+o.Tasks+o.Closes > 0
 }
 
 // Work differs if it is workFactor times as much, plus a margin. So a small query that gains a join does not.

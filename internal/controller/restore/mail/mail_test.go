@@ -6,6 +6,8 @@ import (
 	"fmt"
 	"net"
 	"net/http"
+	"slices"
+	"sync"
 	"testing"
 
 	"sluice.dev/sluice/internal/base/rpc"
@@ -82,5 +84,61 @@ func TestANodeThatAnswersAboutOneCellWithoutEndIsGivenUp(t *testing.T) {
 	})
 	if _, err := Preview(t.Context(), eachTwice(t, mux), Plan{Moves: []letters.Move{{Cell: cellops.IDOf("a")}}}); !errors.Is(err, rpc.ErrTooLong) {
 		t.Errorf("got %v", err)
+	}
+}
+
+// The senders take several answers, and each range is ordered twice. A node of 0.5.0 lacks the round, and so does a preview.
+func TestEachSenderOfADamagedCellIsSettledWithOnce(t *testing.T) {
+	const senders, perAnswer = 100, 7
+	hub := letters.Changes{Cell: cellops.IDOf("hub"), Name: "hub", Hidden: true, Until: 1234}
+	mux, owed := http.NewServeMux(), map[cellops.CellID]letters.Spans{}
+	var mu sync.Mutex
+	rpc.Handle(mux, letters.ChangesPath, func(context.Context, letters.ChangesOrder) (letters.ChangesAnswer, error) {
+		return letters.ChangesAnswer{Cells: []letters.Changes{hub}, Done: 1}, nil
+	})
+	rpc.Handle(mux, letters.HadPath, func(_ context.Context, o letters.HadOrder) ([]letters.HadAnswer, error) {
+		return make([]letters.HadAnswer, len(o.Questions)), nil
+	})
+	rpc.Handle(mux, letters.SettlePath, func(_ context.Context, o letters.SettleOrder) ([]letters.Break, error) {
+		mu.Lock()
+		defer mu.Unlock()
+		for _, p := range o.Pairs {
+			owed[p.From.Cell] = p.Recipient.Lost
+		}
+		return nil, nil
+	})
+	each, plan := eachTwice(t, mux), Plan{Moves: []letters.Move{{Cell: hub.Cell}}}
+	expect := func(what string, breaks []letters.Break, err error, want int) {
+		mu.Lock()
+		defer mu.Unlock()
+		if err != nil || len(breaks) != 1 || breaks[0].Kind != letters.Unknown || len(owed) != want {
+			t.Fatalf("%s: %d senders owe letters, and the result is %v, %v", what, len(owed), breaks, err)
+		}
+	}
+	breaks, _, err := Settle(t.Context(), each, 3, plan)
+	expect("without the round", breaks, err, 0)
+
+	sent := letters.Spans{{Origin: letters.NewOrigin(), First: 2, Last: 3}}
+	rpc.Handle(mux, letters.SendersPath, func(_ context.Context, o letters.SendersOrder) (answer letters.SendersAnswer, _ error) {
+		if len(o.Recipients) != 1 || o.Recipients[0] != (letters.End{Cell: hub.Cell, Until: hub.Until}) {
+			return answer, fmt.Errorf("the recipients are %v", o.Recipients)
+		}
+		for i := 0; i < senders && answer.Next == ""; i++ {
+			if name := fmt.Sprintf("%03d", i); name > o.After && o.Range.Contains(keyspace.HashOf(name)) {
+				if answer.Sent = append(answer.Sent, letters.SentSince{From: cellops.IDOf(name), To: hub.Cell, Letters: sent}); len(answer.Sent) == perAnswer {
+					answer.Next = name
+				}
+			}
+		}
+		return answer, nil
+	})
+	breaks, err = Preview(t.Context(), each, plan)
+	expect("in a preview", breaks, err, 0)
+	breaks, _, err = Settle(t.Context(), each, 3, plan)
+	expect("with the round", breaks, err, senders)
+	for from, lost := range owed {
+		if !slices.Equal(lost, sent) {
+			t.Errorf("%v owes %v", from, lost)
+		}
 	}
 }

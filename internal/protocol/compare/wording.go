@@ -13,7 +13,7 @@ type Usage func(words []string) []int
 func WordsOf(text string) []string { return strings.FieldsFunc(text, endsWord) }
 
 // reworded returns the words that the new text lacks, if they have all left the program and the words in their place are new to it.
-// Numbers are never such words.
+// Numbers are never such words, and a page that has gone blank has no wording.
 func (usage Usage) reworded(was, now, again string) []string {
 	hasDigit := func(word string) bool { return strings.ContainsFunc(word, unicode.IsNumber) }
 	var lost, gained []string
@@ -28,7 +28,7 @@ func (usage Usage) reworded(was, now, again string) []string {
 			varying++
 		}
 	}
-	if usage == nil || lost == nil || slices.ContainsFunc(lost, hasDigit) {
+	if usage == nil || lost == nil || len(WordsOf(now)) == 0 || slices.ContainsFunc(lost, hasDigit) {
 		return nil
 	}
 	more := usage(slices.Concat(lost, gained))

@@ -1,6 +1,7 @@
 package compare
 
 import (
+	"slices"
 	"strings"
 	"testing"
 )
@@ -37,5 +38,13 @@ func TestOnlyWordsThatHaveLeftTheProgramAreAChangeOfWording(t *testing.T) {
 		if got := runs.CompareButWording(program, usage); (got.Differing() == nil) != c.reworded || c.reworded && got.Skip != Reworded {
 			t.Errorf("%s: got %+v", name, got)
 		}
+	}
+}
+
+func TestABlankPageIsNoChangeOfWording(t *testing.T) {
+	allGone := func(words []string) []int { return slices.Repeat([]int{-1}, len(words)) }
+	old, blank := answer("text/html", "<form><button>Sign in</button></form>"), answer("text/html", "<form></form>")
+	if got := (Runs{Old: old, New: blank, Again: old}).CompareButWording(program, allGone); got.Differing() == nil {
+		t.Errorf("got %+v", got)
 	}
 }

@@ -1,6 +1,7 @@
 package fleet
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 	"strings"
@@ -53,8 +54,8 @@ func (c *Comparison) MeantRefusals() (routes []string) {
 	return routes
 }
 
-// refusal is the New of a status that the rehearsal has found.
-const refusal = "a refusal"
+// These are the Old and the New of a status that the rehearsal has found.
+const success, refusal = "a success", "a refusal"
 
 // isRefusal counts a redirect by App.Admit as one, as the judge does.
 func isRefusal(d compare.Difference) bool {
@@ -77,17 +78,34 @@ func (c *Comparison) WithRefusals(all []Refused, accepts func(compare.Difference
 		if c == nil || slices.ContainsFunc(c.Differences, explains) {
 			continue
 		}
-		next, at := *c, len(c.Differences)
-		d := compare.Difference{Route: r.Route, Spot: compare.Spot{Path: string(compare.Status), Kind: compare.Status}, Old: "a success", New: refusal, Samples: r.Samples, Compared: r.Tried}
-		if !accepts(d) {
-			at, next.Unaccepted = 0, c.Unaccepted+1
-		} else if c.Unseen() > 0 {
-			continue
-		}
-		next.Differences = slices.Insert(slices.Clone(c.Differences), at, d)
-		c = &next
+		c = c.with(compare.Difference{Route: r.Route, Spot: compare.Spot{Path: string(compare.Status), Kind: compare.Status}, Old: success, New: refusal, Samples: r.Samples, Compared: r.Tried}, accepts)
 	}
 	return c
+}
+
+// WithCold returns the comparison with an unfinished row for each of Rollout.Cold that it has not compared in full itself.
+func (c *Comparison) WithCold(routes []string, accepts func(compare.Difference) bool) *Comparison {
+	for _, route := range routes {
+		d := compare.Difference{Route: route, Spot: compare.Spot{Path: string(compare.Status), Kind: compare.Unfinished}, Old: success, New: string(compare.Fails), Samples: 1, Compared: 1}
+		if c == nil || slices.Contains(c.Differences, d) || !slices.ContainsFunc(c.Gaps, func(gap compare.Gap) bool { return gap.Route == route }) {
+			continue
+		}
+		c = c.with(d, accepts)
+		c.Unfinished = cmp.Or(c.Unfinished, "a route failed in the rehearsal while its node was cold, and has not been called since")
+	}
+	return c
+}
+
+// with returns a copy that has one more difference, unless that is accepted and there is no room for it.
+func (c *Comparison) with(d compare.Difference, accepts func(compare.Difference) bool) *Comparison {
+	next, at := *c, len(c.Differences)
+	if !accepts(d) {
+		at, next.Unaccepted = 0, c.Unaccepted+1
+	} else if c.Unseen() > 0 {
+		return &next
+	}
+	next.Differences = slices.Insert(slices.Clone(c.Differences), at, d)
+	return &next
 }
 
 // WaitsUnfinished reports whether something is unfinished that nobody has accepted.

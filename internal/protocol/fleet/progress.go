@@ -80,6 +80,8 @@ type Rollout struct {
 	Pardons int `json:"pardons,omitempty"`
 	// Reruns counts the times that the rehearsal has begun again, because its nodes were killed or no gateway brought requests.
 	Reruns int `json:"reruns,omitempty"`
+	// Cold has the routes whose failures in the rehearsal were put down to a warm-up, and that it has not tried since.
+	Cold []string `json:"cold,omitempty"`
 }
 
 // Tried is the part of a comparison with one older release that a new leader need not run again.

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"sluice.dev/sluice/internal/protocol/control"
+	"sluice.dev/sluice/internal/protocol/evidence"
 	"sluice.dev/sluice/internal/protocol/fleet"
 )
 
@@ -27,6 +28,35 @@ func (p *Planner) mayBeCold(r fleet.Rollout, reports []*control.Rehearsal) (fail
 	}
 	return failed
 }
+
+// failedRoutes names them as a comparison does.
+func (p *Planner) failedRoutes(reports []*control.Rehearsal) (routes []string) {
+	for _, found := range reports {
+		for _, failure := range found.Failures {
+			routes = append(routes, p.shown(failure.Route))
+		}
+		for _, t := range found.Routes {
+			if t.Failed > 0 {
+				routes = append(routes, p.shown(t.Route))
+			}
+		}
+	}
+	slices.Sort(routes)
+	return slices.Compact(routes)
+}
+
+// untried returns those of some routes that no holder has rehearsed. A second rehearsal has other requests, and may have none of a rare route.
+func (p *Planner) untried(routes []string, reports []*control.Rehearsal) (rest []string) {
+	for _, route := range routes {
+		tries := func(t control.RouteTally) bool { return t.Tried > 0 && p.shown(t.Route) == route }
+		if !slices.ContainsFunc(reports, func(found *control.Rehearsal) bool { return slices.ContainsFunc(found.Routes, tries) }) {
+			rest = append(rest, route)
+		}
+	}
+	return rest
+}
+
+func (p *Planner) shown(route string) string { return p.f.Mask(evidence.WithoutTag(route)) }
 
 type warmingUp struct{ left time.Duration }
 

@@ -49,8 +49,9 @@ func (p *Planner) Judge(r fleet.Rollout, rejected bool) (_ fleet.Rollout, o Outc
 		if left := f.Trial.WarmUp() - f.Since(since); left > 0 {
 			return r, Outcome{Sampling: warmingUp{left}, cold: since}
 		}
-		r.Reruns, reports = r.Reruns+1, nil
+		r.Reruns, r.Cold, reports = r.Reruns+1, p.failedRoutes(reports), nil
 	}
+	r.Cold = p.untried(r.Cold, reports)
 	finding, request := p.weigh(reports)
 	if r.Steps == 0 {
 		o.Verdict = p.blank(r.Release).Reason

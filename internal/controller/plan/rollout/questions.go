@@ -21,6 +21,9 @@ func (s *State) compare(last Memo) {
 	if s.Steps == 0 {
 		s.Comparison = s.Comparison.WithRefusals(s.Rehearsal.Refused, f.Record.Accepts(f.Newest))
 	}
+	if s.Steps == 0 && s.Sampled {
+		s.Comparison = s.Comparison.WithCold(s.Cold, f.Record.Accepts(f.Newest))
+	}
 	s.Differing = wait.If(s.awaitsAcceptance(), s.Comparison)
 }
 

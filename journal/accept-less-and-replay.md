@@ -34,3 +34,16 @@ The controller hides the fleet's secrets in those results.
 | `--inspect` | No sandbox, since that refuses `bind` and `prctl`. Go's default transport and `fetch` still fail. | Opening the sandbox for debuggers: it also confines hostile previews. |
 
 None of the rejected ways was built. **Tests:** `TestAHeldReleaseIsReplayedMendedAndAcceptedPathByPath`, `TestASavedSampleIsReplayedOnAGoApp`, `TestAReplayIsJudgedByTheOldReleasesSavedRuns` and `TestAnAcceptanceLastsWhileTheProgramIsTheSame`.
+
+## One row stood for others
+
+A second reader (a model) got an unaccepted difference out on real processes. A release answered 201 for 200 and blanked every row. The table had only `status`, and `--accept-path` for that let it reach every cell.
+The comparison had always stopped at another status, or at a new call to the network. That was harmless while only whole routes could be accepted.
+
+Now a difference hides only what follows from it. Two successes are compared in full, a redirect by its writes, and a refusal if it has any effect. A new call hides the rest only if the event then ends otherwise.
+A row also named only its first sample's status, so a 404 that was meant stood for another sample's 500. It now names each.
+To compare everything was rejected: each 404 on purpose would have a row for every key and write that it lacks.
+
+A write that differs at all still gets no [sequence](rules-for-the-comparison.md#sequences), so a stale read can be behind an accepted path.
+
+**Tests:** `TestAnotherStatusOrANewCallHidesNoOtherDifference` and `TestAStatusRowNamesEachNewEnding`.

@@ -65,3 +65,25 @@ These need a witness that can serve: the old release, started again, running wha
 
 - An outage or costlier requests after the old release is gone (K2.7). The old release did do better at that age, so the rule allows the verdict. [Excusing it](outages-without-a-witness.md) lost all 33 late faults.
 - An earlier release's damage to an idle cell, and letters that a bad release posted and never tried (K2.11).
+
+## A second reader
+
+A tester (a model) who did not write this read it, and tried it on real processes.
+
+**The warm-up hid other faults.** Two ways were found, both only for an app whose old nodes had warmed up.
+
+| fault | seen | now | test |
+| --- | --- | --- | --- |
+| One report without a failure, in any series, ended the hold. Other routes' failures stayed aside, and were dropped whenever one call worked. | In the judge's test, a route that never worked looked good from 5 s to 10 s, which is longer than a rollout. One that failed three quarters of the time never got a verdict. | The hold is for each series, and a route that has worked on a node gets no more excuse there. | `TestAWarmUpHidesNoOtherFault` |
+| The second rehearsal has new samples, and so forgot a rare route that had failed in the first. | On real processes, a release whose read failed after a call to another service reached every cell. | Such a route is `unfinished`, unless it is rehearsed again or compared in full. With no comparison to hold it, it is left to the canary. | `TestARouteThatFailedWhileColdWaitsUnlessItWasCompared` |
+
+To rehearse until the route is called again could wait for ever, and a verdict would blame a sound release. Neither was built.
+
+**Both proofs hold.** That of K2.12 is of every watcher: a third process with a pidfd would only be one more to kill. That of a host's crash needs no more than the two equal records.
+
+**The changed tests are as strict as before.**
+
+- `TestAReleaseThatSpinsAtItsStartIsNeverReady` keeps its six limits. Only the new program spins now, as the control must start.
+- The oracle `uncompared` allows just what the manual now promises: an acceptance for the release before, if that has the same program and has not reached every cell.
+- The two set-ups in `controller/plan` spread their losses over all hosts, which the new rule needs, and expect the same orders.
+- Both mutants that were aimed anew are caught, and the tests that they left still run.

@@ -101,6 +101,9 @@ A restore of a damaged cell holds its mail, and already owed it the letters of t
 The first idea was to use the claims above. But a sender also records what it delivered to an earlier cell of that name, which was then deleted, and those letters would come to the new one.
 So what is owed is the sender's path, less what it had delivered when the target ended. The usual rounds do the rest. The cell's `unknown` entry stays, for the letters that it had sent, and for senders that are damaged, deleted or on a node of 0.5.0.
 
+A second reader (a model) tried this on real processes, with a corrupt pack for each of two cells and twelve senders. Each letter came once and in order.
+`TestARestoreListsACellWhoseMailDamageHides` now asks for more than it did, and `TestEachSenderOfADamagedCellIsSettledWithOnce` has the leader's round.
+
 ## What was planned and not done
 
 **Refusing `cell delete` and `cell import --replace` on a damaged cell.** The manual of 0.5.0 tells operators to use them, and they now give nothing up: the old packs stay until they are put back, are repaired or have expired. So they still work.

@@ -84,6 +84,7 @@ Its pages travelled to the holder only so that the old release could be tried on
 A text that lacks words holds nothing if each of those is spelled less often in the new program than in the old, and the words in their place more often. The sealed processes count them.
 Whether a program has a word at all would not do: Go's library has most short English words. Numbers, signs other than punctuation, and the rest of the text are still compared. A release that takes another branch spells both words as before, and so differs.
 In TypeScript, words that the bundler escapes are never found, so a change of those still holds.
+A second reader (a model) found that a page which had lost all its words passed too. That now differs.
 
 ## Sequences
 

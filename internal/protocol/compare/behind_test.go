@@ -46,3 +46,18 @@ func TestAnotherStatusOrANewCallHidesNoOtherDifference(t *testing.T) {
 		}
 	}
 }
+
+func TestAStatusRowNamesEachNewEnding(t *testing.T) {
+	const route = "GET /cart"
+	all, old := Findings{}, Outcome{Ending: "200"}
+	for _, endings := range [][]Ending{slices.Repeat([]Ending{"404"}, Repeats), {Fails, "200", "404", "401"}} {
+		holder := Findings{}
+		for _, now := range endings {
+			holder.Note(route, Runs{Old: old, New: Outcome{Ending: now}, Again: old}.Compare(program))
+		}
+		all.Add(holder)
+	}
+	if got := all.Differences(); len(got) != 1 || got[0].New != "401 or 404 or fails" {
+		t.Errorf("got %v", got)
+	}
+}

@@ -178,6 +178,14 @@ func (r *Route) skip(why Skip, samples int) {
 	r.Skipped[why] += samples
 }
 
+// orElse parts the endings in the New of a Status, if its samples end in several ways.
+const orElse = " or "
+
+// Endings returns those.
+func Endings(text string) []string {
+	return slices.DeleteFunc(strings.Split(text, orElse), func(e string) bool { return e == "" })
+}
+
 // add returns the spot's new count. A route that has too many spots forgets the noisiest.
 func (r *Route) add(more Count) Count {
 	i := slices.IndexFunc(r.Counts, func(c Count) bool { return c.Spot == more.Spot })
@@ -195,6 +203,8 @@ func (r *Route) add(more Count) Count {
 	c := &r.Counts[i]
 	if c.Differed == 0 {
 		c.Old, c.New = more.Old, more.New
+	} else if c.Kind == Status && more.Differed > 0 { // A 404 that is meant must not stand for another sample's failure.
+		c.New = strings.Join(slices.Compact(slices.Sorted(slices.Values(slices.Concat(Endings(c.New), Endings(more.New))))), orElse)
 	}
 	c.Samples, c.Differed, c.Noisy, c.Agreed = c.Samples+more.Samples, c.Differed+more.Differed, c.Noisy+more.Noisy, c.Agreed+more.Agreed
 	c.Proven, c.NoisySamples, c.Fixed = c.Proven+more.Proven, c.NoisySamples+more.NoisySamples, c.Fixed+more.Fixed

@@ -59,8 +59,9 @@ const success, refusal = "a success", "a refusal"
 
 // isRefusal counts a redirect by App.Admit as one, as the judge does.
 func isRefusal(d compare.Difference) bool {
-	redirects := d.Route == compare.AdmitRoute && strings.HasPrefix(d.New, "3")
-	return d.Kind == compare.Status && (d.New == refusal || compare.Ending(d.New).Refuses() || redirects)
+	return d.Kind == compare.Status && slices.ContainsFunc(compare.Endings(d.New), func(now string) bool {
+		return now == refusal || compare.Ending(now).Refuses() || d.Route == compare.AdmitRoute && strings.HasPrefix(now, "3")
+	})
 }
 
 // Refused is a route on which the rehearsal has seen a release refuse so many of so many requests, which the old one served.

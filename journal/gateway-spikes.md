@@ -62,18 +62,19 @@ The tester (a model) looked for refusals without an overload. Each change has a 
 | A stall of 0.1 s refused some connections, and each refusal kept the overload going for another second. | An overload also ends when the queue is empty. |
 | A stop under a quota made handshakes rest for a second, also if they had used that quota themselves. Each rest was served out, whatever else there was to do. | The door compares the process's processor time with its quota, and ends a rest once there is some to spare. It looks every 10 ms, and not every 1. |
 
-These are single runs on a busy machine.
+These are single runs on a busy machine. The middle design also slowed refusals in step with the quota. It recovered later and served no more, so that was taken out.
 
-| | before | after |
-| --- | --- | --- |
-| 2,000 sockets at once, on 0.2 cores and three threads: all were in after | 39 s | 27 s |
-| clients apart, on 0.15 cores: share served at twice the capacity, and at "ten times" | 84%, 72% | 82%, 75% |
-| the same: failures ended after | 3 s, 5 s | 6 s, 6 s |
+| | before | with slower refusals | kept |
+| --- | --- | --- | --- |
+| clients apart, on 0.15 cores: share served at twice the capacity, and at "ten times" | 84%, 72% | 82%, 75% | 94%, 74% |
+| the same: failures ended after | 3 s, 5 s | 6 s, 6 s | 4 s, 6 s |
+| 2,000 sockets at once, on 0.2 cores: all were in after | 39 s | 27 s | 15 s, and none was refused |
 
-In both "after" runs, refusals were slowed in step with the quota. That gained nothing in the second, and may explain the later recovery, so it was taken out.
-For one pool, 49% was served at twice the capacity. Refusing four times as many at once, with half the rest, gave 48%, and was not kept.
+In the last row, the first two gateways had three threads and began without their quota, and their crowd came while they were still refusing. So it does not compare the designs.
+Those two had had a spike of clients that open a connection for each request, at a usual load that kept them over 80% busy. Both still refused some 25 s after it.
+The third began under its quota, was 96% busy at its usual load, and refused none from 10 s after its spike. Whether the changes or the set-up made that difference is not known.
 
-With a connection for each request, and a usual load that kept the gateway over 80% busy, some were still refused 25 s after a spike, before the changes and after. At 70% it recovered within 10 s.
+For one pool, the middle design served 49% at twice the capacity. Refusing four times as many at once, with under half the rest, gave 48%, and was not kept.
 
 ## Readiness
 

@@ -123,7 +123,7 @@ func printComparison(w io.Writer, c *fleet.Comparison) {
 	case c.Differs():
 		fmt.Fprintf(w, "It differs from release %d (samples compared: %d):\n", c.With, c.Samples)
 		printDifferences(w, *c)
-	case len(c.Differences) > 0:
+	case len(c.Differences)+c.More > 0:
 		fmt.Fprintf(w, "It may differ from release %d (samples compared: %d):\n", c.With, c.Samples)
 		printDifferences(w, *c)
 	case c.Off != "":

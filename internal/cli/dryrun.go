@@ -16,19 +16,8 @@ import (
 
 // dryRun has a program rehearsed, and reports the result. The rehearsal goes on only while it is asked about.
 func dryRun(ctx context.Context, s session, change admin.Change[admin.Program], timeout time.Duration) error {
-	if s.Patience = waitPatience; timeout > 0 {
-		var cancel context.CancelFunc
-		ctx, cancel = context.WithTimeout(ctx, timeout)
-		defer cancel()
-	}
-	result, err := awaitDryRun(ctx, s, change)
+	result, err := awaitDryRun(ctx, s, "dry run", timeout, admin.DryRun, change)
 	switch {
-	case err != nil && ctx.Err() != nil:
-		err = fmt.Errorf("the dry run was given up: %s", result.Reason)
-		if errors.Is(ctx.Err(), context.DeadlineExceeded) {
-			err = admin.EndingTimeout.Because(err)
-		}
-		return failWith(s, rehearsed{result, waited{admin.EndingOf(err)}}, err)
 	case err != nil:
 		return err
 	case result.Verdict != "":
@@ -47,24 +36,34 @@ type rehearsed struct {
 	waited
 }
 
-// awaitDryRun returns the last that it heard of the rehearsal, also with an error.
-func awaitDryRun(ctx context.Context, s session, change admin.Change[admin.Program]) (last fleet.DryRun, _ error) {
-	progress := newProgress(s.cmd.ErrOrStderr())
-	defer progress.close()
-	for {
-		latest, err := admin.DryRun.Call(ctx, s.Client, change)
-		if err != nil {
-			return last, err
-		}
-		if latest.Done {
-			return latest, nil
-		}
-		last = latest
-		progress.screen.set(func() string { return "dry run: " + printable(latest.Reason) })
-		if err := clock.Sleep(ctx, clock.System(), pollPause); err != nil {
-			return last, err
-		}
+// awaitDryRun repeats a call until its work is done. If that is given up, it prints the last that it has heard as JSON, where that is wanted.
+func awaitDryRun[T any](ctx context.Context, s session, what string, timeout time.Duration, e admin.Endpoint[admin.Change[T], fleet.DryRun], change admin.Change[T]) (last fleet.DryRun, err error) {
+	if s.Patience = waitPatience; timeout > 0 {
+		var cancel context.CancelFunc
+		ctx, cancel = context.WithTimeout(ctx, timeout)
+		defer cancel()
 	}
+	progress := newProgress(s.cmd.ErrOrStderr())
+	for err == nil {
+		var latest fleet.DryRun
+		if latest, err = e.Call(ctx, s.Client, change); err != nil {
+			break
+		}
+		if last = latest; last.Done {
+			break
+		}
+		progress.screen.set(func() string { return what + ": " + printable(latest.Reason) })
+		err = clock.Sleep(ctx, clock.System(), pollPause)
+	}
+	progress.close()
+	if err == nil || ctx.Err() == nil {
+		return last, err
+	}
+	err = fmt.Errorf("the %s was given up: %s", what, last.Reason)
+	if errors.Is(ctx.Err(), context.DeadlineExceeded) {
+		err = admin.EndingTimeout.Because(err)
+	}
+	return last, failWith(s, rehearsed{last, waited{admin.EndingOf(err)}}, err)
 }
 
 // printRehearsal leaves other answers to the comparison, if there is one.
@@ -95,13 +94,22 @@ func changedAnswers(r *fleet.Rehearsal) string {
 func printDryRun(w io.Writer, name string, d fleet.DryRun) {
 	printRehearsal(w, d.Rehearsal, d.Comparison)
 	printComparison(w, d.Comparison)
-	if d.Report != "" {
-		fmt.Fprintf(w, "Report: %s\n", d.Report)
-	}
-	if c := d.Comparison; d.Differs && c.Differs() && (c.WaitsUnfinished() || c.Unseen() > 0) {
-		fmt.Fprintln(w, "The report accepts nothing that is unfinished or not shown.")
-	}
+	printReportID(w, d)
 	if d.Verdict == "" {
 		fmt.Fprintf(w, "%s: nothing failed%s, and nothing was released\n", name, textIf(len(d.Routes) == 0, ", though no request came to be rehearsed"))
 	}
+}
+
+func printReportID(w io.Writer, d fleet.DryRun) {
+	if d.Report != "" {
+		fmt.Fprintf(w, "Report: %s\n", d.Report)
+	}
+	if note := reportsLimit(d); note != "" {
+		fmt.Fprintln(w, note)
+	}
+}
+
+// reportsLimit is empty unless a release would still wait with the report.
+func reportsLimit(d fleet.DryRun) string {
+	return textIf(d.Differs && (d.Comparison.WaitsUnfinished() || d.Comparison.Unseen() > 0), "The report accepts nothing that is unfinished or not shown.")
 }

@@ -17,6 +17,7 @@ func previewCommand(g *globals) *cobra.Command {
 	return commandGroup("preview", "Manage short-lived fleets that cannot touch their parent",
 		previewCreateCommand(g),
 		clientCommand(g, "list FLEET", "List a fleet's previews", listPreviews),
+		previewCompareCommand(g),
 		previewDeleteCommand(g),
 		commandGroup("token", "Manage tokens that may only manage one fleet's previews",
 			previewTokenCreateCommand(g),

@@ -351,7 +351,7 @@ func (r *runner) launchConfig(n lease.Node, release fleet.Release) launch.Config
 		FleetID: r.id, Fleet: r.name, Depth: r.known.Record.Depth, Node: n, Limits: release.Config.Limits.Launch(), StrictReads: release.Config.StrictReads,
 		Credentials: r.term.config.Cluster.Credentials(cluster.Nodes(r.id)), FixedTimes: r.known.Record.HasFixedTimes(),
 	}
-	if r.known.Sealing.On {
+	if r.known.Sealing.On || r.policy.Confined { // A preview keeps samples for `preview compare`, and stores none.
 		const sampleParts, mostSampleBytes = 32, 32 << 20
 		config.Limits.SampleBytes = min(config.Limits.MemoryBytes/sampleParts, mostSampleBytes)
 	}

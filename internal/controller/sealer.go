@@ -43,7 +43,7 @@ func (s sealer) tend(r *runner) {
 func keepSealed(ctx context.Context, r *runner, p comparison.Process) func() {
 	t := r.term
 	release, _ := r.known.Release(p.Release)
-	order := host.SealOrder{FetchOrder: r.fetchOrder(p.Host, release), Config: r.launchConfig(lease.Node{Name: p.Name, Release: p.Release}, release)}
+	order := host.SealOrder{FetchOrder: r.fetchOrder(p.Host, release), Config: r.launchConfig(lease.Node{Name: p.Name, Release: p.Release}, release), Offline: r.policy.Confined}
 	var addr string
 	if i := slices.IndexFunc(r.known.Hosts, func(h observe.Host) bool { return h.Name == p.Host }); i >= 0 {
 		addr = r.known.Hosts[i].Addr
@@ -63,7 +63,11 @@ func keepSealed(ctx context.Context, r *runner, p comparison.Process) func() {
 		if !admitted {
 			return
 		}
-		defer unreserve()
+		if order.Offline { // A preview waits for other fleets, and keeps none waiting.
+			unreserve()
+		} else {
+			defer unreserve()
+		}
 		var pid int
 		for ctx.Err() == nil {
 			asked := t.now()

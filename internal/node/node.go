@@ -112,7 +112,11 @@ func New(runtime app.Runtime, e engine.Engine, config launch.Config) (*Node, err
 	n.Surveyor = upkeep.NewSurveyor(k)
 	n.Migrator = migrator.New(k, n.Holds)
 
-	n.Comparison = comparison.New(k, n.client)
+	toSealed := n.client
+	if config.Confined {
+		toSealed = rpc.NewClientThrough(config.Credentials, Dial)
+	}
+	n.Comparison = comparison.New(k, toSealed)
 	var sampler kernel.Sampler = n.Rehearsal
 	var onRejected func(*link.Request, int)
 	if config.Limits.SampleBytes > 0 {

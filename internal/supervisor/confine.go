@@ -19,7 +19,7 @@ import (
 // confinement is what the supervisor allows a confined node.
 type confinement struct {
 	sandbox.Allowance
-	// Addrs are the store's. Those and Outbound are all that the node may connect to.
+	// Addrs are the store's. Those, Outbound and its own sealed processes are all that the node may connect to.
 	Addrs    []string      `json:"addrs"`
 	Outbound outbound.List `json:"outbound,omitempty"`
 	// ParentNames is as in host.StartOrder. parent, unless nil, finds where they lead.
@@ -68,7 +68,12 @@ func confine(cmd *exec.Cmd, n *node) (io.Closer, error) {
 // guard makes a confined node's connections, and ends it if it takes too much, until ctx ends.
 func (s *Supervisor) guard(ctx context.Context, n *node) {
 	n.Confine.parent = s.parentsPerimeter(n.Fleet, n.Confine.ParentNames)
-	dial := func(ctx context.Context, addr string) (*net.TCPConn, error) { return s.dialFor(ctx, n.Confine, addr) }
+	dial := func(ctx context.Context, addr string) (*net.TCPConn, error) {
+		if p := s.seals.ofPreview(n.FleetID, addr); p != nil {
+			return p.dial(ctx)
+		}
+		return s.dialFor(ctx, n.Confine, addr)
+	}
 	s.work.Go(func() { broker.Serve(ctx, n.home.broker(), dial) })
 	s.work.Go(func() {
 		n.Confine.Watch(ctx, n.PID, n.Dir, func(offence error) {

@@ -7,6 +7,7 @@ import (
 	"net/http"
 	"path/filepath"
 	"strconv"
+	"strings"
 	"sync"
 	"time"
 
@@ -35,6 +36,7 @@ type seal struct {
 	*sealed.Process
 	fleetID, addr string
 	ordered       time.Time
+	offline       bool
 }
 
 func (p *seal) describe() host.Sealed {
@@ -64,6 +66,9 @@ func (s *Supervisor) seal(ctx context.Context, o host.SealOrder) (host.Sealed, e
 	if err := sandbox.CheckSeal(); err != nil {
 		return host.Sealed{}, refuse(http.StatusUnprocessableEntity, "host %s cannot seal a process: %v", s.config.Name, err)
 	}
+	if o.Offline && s.cannotConfine() != "" {
+		return host.Sealed{}, refuse(http.StatusUnprocessableEntity, "host %s cannot confine a preview: %s", s.config.Name, s.cannotConfine())
+	}
 	var p *seal
 	if err := s.unlessDiskHangs(func() (err error) {
 		p, err = s.sealOnce(ctx, o)
@@ -91,22 +96,50 @@ func (s *Supervisor) sealOnce(ctx context.Context, o host.SealOrder) (*seal, err
 	if s.seals.running() >= mostSealed {
 		return nil, refuse(host.StatusFullOfSealed, "host %s already runs its limit of %d sealed processes", s.config.Name, mostSealed)
 	}
+	if o.Offline && len(s.seals.matching(func(p *seal) bool { return p.offline && p.Serves() && p.fleetID != o.Config.FleetID })) > 0 {
+		return nil, refuse(host.StatusFullOfSealed, "host %s compares one preview at a time", s.config.Name)
+	}
 	port, err := s.listen()
 	if err != nil {
 		return nil, err
 	}
 	home := filepath.Join(s.sealedDir(), name)
 	addr := net.JoinHostPort(s.config.Ports.Advertise, strconv.Itoa(port.Addr().(*net.TCPAddr).Port))
-	p := &seal{fleetID: o.Config.FleetID, ordered: time.Now(), addr: addr + "/" + name}
+	p := &seal{fleetID: o.Config.FleetID, ordered: time.Now(), addr: addr + "/" + name, offline: o.Offline}
 	p.Process, err = sealed.Start(s.ctx, sealed.Spec{
 		Program: s.programs.path(o.Digest), Home: home, Env: environment(sealed.DataDir(home), host.StartOrder{Env: o.Env, Format: record.CommitFormat}),
 		Config:    s.withOwnKeys(o.Config, rekey.Node{FleetID: o.Config.FleetID, Confined: true}),
-		Allowance: allowanceFor(o.Config.Limits), Port: port, KeptOutput: lastWordsWithin,
+		Allowance: allowanceFor(o.Config.Limits), Port: port, KeptOutput: lastWordsWithin, Offline: o.Offline,
 	})
 	if err == nil {
 		s.seals.add(name, p)
 	}
 	return p, err
+}
+
+// ofPreview returns the process of a preview that listens at an address, or nil.
+func (s *seals) ofPreview(fleetID, addr string) *seal {
+	for _, p := range s.matching(func(p *seal) bool { return p.offline && p.fleetID == fleetID && p.Serves() && p.hostPort() == addr }) {
+		return p
+	}
+	return nil
+}
+
+func (p *seal) hostPort() string {
+	addr, _, _ := strings.Cut(p.addr, "/")
+	return addr
+}
+
+// dial fails if the process has ended meanwhile, since its port may then be another's.
+func (p *seal) dial(ctx context.Context) (*net.TCPConn, error) {
+	conn, err := new(net.Dialer).DialContext(ctx, "tcp", p.hostPort())
+	if err != nil {
+		return nil, err
+	}
+	if !p.Serves() {
+		return nil, errors.Join(errUnwanted, conn.Close())
+	}
+	return conn.(*net.TCPConn), nil
 }
 
 func (s *seals) add(name string, p *seal) {

@@ -190,6 +190,7 @@ func (s *Supervisor) Mount(mux *http.ServeMux) {
 	rpc.HandleCommand(mux, host.ScrubPath, s.scrub)
 	rpc.HandleCommand(mux, host.ScrubNodesPath, s.scrub)
 	rpc.Handle(mux, host.SealPath, s.seal)
+	rpc.Handle(mux, host.SealOfflinePath, s.seal)
 	rpc.HandleStream(mux, host.LogsPath, s.logs)
 	rpc.Handle(mux, logs.SearchPath, s.search)
 	rpc.HandleStream(mux, programPath, s.programs.serve)

@@ -11,7 +11,7 @@ import (
 // Package resend hides most of what a lost packet costs. A call that is made to time the network must show all of it.
 
 // NewTimingClient is NewClient for such calls.
-func NewTimingClient(c Credentials) *Client { return newClient(c, new(net.Dialer).DialContext) }
+func NewTimingClient(c Credentials) *Client { return NewClientThrough(c, new(net.Dialer).DialContext) }
 
 // ShowLoss is for the handler of such a call.
 func ShowLoss(ctx context.Context) { resend.After(resend.Usual, ctx.Value(connKey{})) }

@@ -40,9 +40,10 @@ type Client struct {
 }
 
 // NewClient returns a client that keeps its connections open.
-func NewClient(c Credentials) *Client { return newClient(c, direct.Dial) }
+func NewClient(c Credentials) *Client { return NewClientThrough(c, direct.Dial) }
 
-func newClient(c Credentials, dial func(ctx context.Context, network, addr string) (net.Conn, error)) *Client {
+// NewClientThrough is NewClient with another way to connect.
+func NewClientThrough(c Credentials, dial func(ctx context.Context, network, addr string) (net.Conn, error)) *Client {
 	return &Client{credentials: c, answerBytes: maxMessageBytes, http: &http.Client{
 		Transport: &http.Transport{
 			DialContext:            dial,

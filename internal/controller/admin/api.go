@@ -38,6 +38,9 @@ const (
 	// DryRun rehearses a deploy, and changes nothing. It must be repeated every few seconds until it is done.
 	DryRun Endpoint[Change[Program], fleet.DryRun] = "/v1/dry-run"
 
+	// ComparePreview names a preview, and compares it with its parent's program. It must be repeated as DryRun must.
+	ComparePreview Endpoint[Change[None], fleet.DryRun] = "/v1/previews/compare"
+
 	// DeployPreview and Previews name the parent.
 	DeployPreview Endpoint[Change[fleet.PreviewOrder], Receipt] = "/v1/previews/deploy"
 	Previews      Endpoint[Ref, []Summary]                      = "/v1/previews"

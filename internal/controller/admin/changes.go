@@ -24,6 +24,7 @@ func (s *server) mountChanges() {
 	serve(s, Deploy, changes(Deployer, "deploy"), s.deploy)
 	serve(s, DryRun, looks(Deployer), s.dryRun)
 	serve(s, DeployPreview, changes(Deployer, "preview create").orPreviewToken(ownParent), s.deployPreview)
+	serve(s, ComparePreview, looks(Deployer).orPreviewToken(ownPreview), s.comparePreview)
 	serve(s, Rollback, steers("rollback"), s.rollback)
 	serve(s, PlanRollback, looks(Deployer), s.planRollback)
 	serve(s, Pause, steers("rollout pause"), s.pause)

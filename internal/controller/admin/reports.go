@@ -11,14 +11,15 @@ import (
 	"sluice.dev/sluice/internal/protocol/fleet"
 )
 
-// This file keeps the reports that a deploy can accept.
+// This file makes and keeps the reports that a deploy can accept.
 
 // shelf names a record of reports.
 type shelf string
 
-const dryRunShelf shelf = "dry-runs"
+// Previews have their own, so that they cannot push a dry run's report out.
+const dryRunShelf, previewShelf shelf = "dry-runs", "previews"
 
-var shelves = []shelf{dryRunShelf}
+var shelves = []shelf{dryRunShelf, previewShelf}
 
 func (h shelf) key(f fleet.Fleet) string { return cluster.ReportsPrefix(f.ID) + string(h) }
 
@@ -43,6 +44,49 @@ func (s *server) fileReport(ctx context.Context, f fleet.Fleet, on shelf, c *fle
 		}
 	}
 	return "", err
+}
+
+// comparePreview gives a preview's dry run the program that its parent serves, and nothing else of the parent's.
+func (s *server) comparePreview(ctx context.Context, c Change[None]) (fleet.DryRun, error) {
+	f, err := s.Controller.Fleet(c.Fleet)
+	switch {
+	case err != nil:
+		return fleet.DryRun{}, err
+	case c.Request == "" || len(c.Request) > maxRequestBytes:
+		return fleet.DryRun{}, errNoRequest
+	case f.Parent == "":
+		return fleet.DryRun{}, invalid("%s is no preview", f.Name)
+	}
+	parent, err := s.Controller.Fleet(f.Parent)
+	live, serves := parent.Release(parent.Progress.LastCompleted())
+	switch {
+	case err != nil:
+		return fleet.DryRun{}, err
+	case f.Deleted || !f.IsPreviewOf(parent) || !callerOf(ctx).owns(f):
+		return fleet.DryRun{}, fleet.ErrUnknown
+	case !serves:
+		return fleet.DryRun{}, fleet.ConflictError(parent.Name + " serves no program to compare with")
+	case parent.Spec.Rollout.NeverSeal:
+		return fleet.DryRun{}, fleet.ConflictError(parent.Name + " has rollout.rehearseWrites: never, so nothing of it is compared")
+	case f.Progress.Asleep:
+		return fleet.DryRun{}, cannotCompare(f, fleet.SamplesLost)
+	}
+	// Safeguard: a preview is compared with its own settings and secrets.
+	result, err := s.Controller.DryRun(f.Name, c.Request, fleet.Release{Digest: live.Digest, Config: f.Newest().Config})
+	switch {
+	case err != nil || !result.Done:
+		return fleet.DryRun{Reason: result.Reason}, err
+	case result.Verdict != "":
+		return fleet.DryRun{}, cannotCompare(f, result.Verdict)
+	}
+	shown := result.Comparison.Showable()
+	shown.With = live.Number
+	id, err := s.fileReport(ctx, parent, previewShelf, shown)
+	return fleet.DryRun{Done: true, Comparison: shown, Differs: shown.Unaccepted > 0, Report: id}, err
+}
+
+func cannotCompare(f fleet.Fleet, why string) error {
+	return fleet.ConflictError(f.Name + " cannot be compared, since " + why)
 }
 
 // reported returns the rows of one of a fleet's reports. An empty ID names none.

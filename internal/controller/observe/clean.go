@@ -28,6 +28,9 @@ func (o *Fleet) clean(order control.ReportOrder, report *control.Report) {
 	if o.Confined {
 		report.TaskNodes, report.DeadTaskNodes, s.UnreadPack = nil, nil, ""
 	}
+	if o.Confined && report.Comparison != nil {
+		report.Comparison = boundComparison(*report.Comparison)
+	}
 	if s.Damage != "" {
 		s.Damage = fmt.Sprintf("%.300s", s.Damage)
 	}

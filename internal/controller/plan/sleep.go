@@ -25,7 +25,7 @@ func unvisited(r *control.Report) time.Duration {
 // drowsy reports whether the fleet's process has nothing to stay for. Timers keep it up only
 // while no sibling waits: it makes way for people after a turn, and for other timers after its idle time.
 func (v *view) drowsy(roll *rollout.State) bool {
-	if !v.Sleeps || len(v.Holders) == 0 || len(v.Unheld) > 0 || v.Holders[0].Report == nil || roll.UnderWay() {
+	if !v.Sleeps || len(v.Holders) == 0 || len(v.Unheld) > 0 || v.Holders[0].Report == nil || roll.UnderWay() || v.DryRunning() {
 		return false
 	}
 	r, idle := v.Holders[0].Report, v.Record.Spec.Previews.Idle

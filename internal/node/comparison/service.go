@@ -145,7 +145,8 @@ type observer struct {
 // BeforeCommit keeps the cell as it was before a job in which the app has succeeded.
 func (o observer) BeforeCommit(c *kernel.Call, txn engine.Txn, change *engine.Change) func(any, engine.Proof) {
 	v := c.View
-	if !v.AppSucceeded() {
+	failed := !v.AppSucceeded()
+	if failed && !o.keepsFailure(c) {
 		return nil
 	}
 	image, ok := txn.Image()
@@ -154,6 +155,9 @@ func (o observer) BeforeCommit(c *kernel.Call, txn engine.Txn, change *engine.Ch
 	}
 	wrote := change != nil && change.Origin.Maker == cellops.ByApp && change.Origin.Impact >= cellops.DataChanged
 	return func(result any, proof engine.Proof) {
+		if failed && !isFailure(result) {
+			return
+		}
 		s := sample{route: v.Event.Kind, image: image, proof: proof, served: compare.Succeeds, wrote: wrote, heard: v.Heard()}
 		s.trial = sealed.Trial{Task: sealed.Replay, Cell: c.Cell, Request: o.request, Caller: sealed.Caller{Name: c.Caller}, Patience: patienceAfter(v.AppTime())}
 		if a, _ := result.(reply.Answer); request.IsClients(o.request) {

@@ -45,7 +45,7 @@ func newTrio(r *round) *trio {
 	set := r.order.Set
 	return &trio{
 		round: r, old: at(set.Old), new: at(set.New), again: at(set.Again),
-		words: newWords(r.service.kernel.Program), latest: map[string][2]*sample{}, surveyed: map[[2]string]bool{}, refreshed: map[string]bool{},
+		words: newWords(r.service.kernel.Program, at(set.Old)), latest: map[string][2]*sample{}, surveyed: map[[2]string]bool{}, refreshed: map[string]bool{},
 	}
 }
 

@@ -22,10 +22,18 @@ type words struct {
 	*kernel.Program
 	// own has the words, in lower case, that are beyond doubt the program's.
 	own map[string]bool
+	// spelling is that of the old release.
+	spelling spelling
 }
 
-func newWords(program *kernel.Program) *words {
+type spelling func(ctx context.Context, word string) sealed.Spelling
+
+func newWords(program *kernel.Program, old sealed.Process) *words {
 	w := &words{Program: program, own: map[string]bool{}}
+	w.spelling = func(_ context.Context, word string) sealed.Spelling { return sealed.SpellingIn(program, word) }
+	if program.Confined {
+		w.spelling = spellingBy(old, w.spelling)
+	}
 	between := func(r rune) bool { return r != '_' && !unicode.IsLetter(r) && !unicode.IsDigit(r) }
 	for word := range strings.FieldsFuncSeq(strings.ToLower(strings.Join(program.App.Migrations, " ")), between) {
 		w.own[word] = true
@@ -39,9 +47,12 @@ func (w *words) of(ctx context.Context, t sealed.Trial) compare.Words {
 	usersData := sync.OnceValues(func() ([]byte, error) { return w.usersData(ctx, t) })
 	return func(word string) bool {
 		lower := strings.ToLower(word)
-		switch {
-		case w.own[lower], !w.Vocabulary.Has(word):
-		case w.Vocabulary.NamesField(word):
+		if w.own[lower] {
+			return true
+		}
+		switch spelled := w.spelling(ctx, word); {
+		case !spelled.Has:
+		case spelled.NamesField:
 			w.own[lower] = true
 		default:
 			if data, err := usersData(); err == nil && !bytes.Contains(data, []byte(lower)) {

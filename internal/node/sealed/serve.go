@@ -74,6 +74,7 @@ func (s *server) routes() *http.ServeMux {
 	handle(mux, questionPath, s.desks.nextQuestion)
 	handle(mux, wordsPath, s.countWords)
 	handle(mux, lingersPath, s.lingers)
+	handle(mux, spellPath, s.spell)
 	handle(mux, weighPath, s.weigh)
 	return mux
 }

@@ -17,6 +17,8 @@ import (
 const (
 	// SealPath is where a supervisor takes a SealOrder.
 	SealPath = "/host/seal"
+	// SealOfflinePath takes one that is Offline. A supervisor of 0.5.0 would overlook the field, and has no such path.
+	SealOfflinePath = "/host/seal-offline"
 	// SealLasts is how long a sealed process outlives the last order for it.
 	SealLasts = 10 * time.Second
 	// ReachedOutHeader and UnaskedHeader, on each answer at Sealed.Addr, have the counts of SealedAnswer.
@@ -40,6 +42,8 @@ type SealOrder struct {
 	// its port. The process itself gets only the fleet's names, Depth, FixedTimes, Node and Limits.
 	Config launch.Config     `json:"config"`
 	Env    map[string]string `json:"env,omitempty"`
+	// Offline is for a preview's processes. They never have the network, and the fleet's confined node on the same host may call them.
+	Offline bool `json:"offline,omitempty"`
 	// End ends the process now, and starts none.
 	End bool `json:"end,omitempty"`
 }
@@ -62,6 +66,9 @@ type Sealed struct {
 // Seal gives an order to the supervisor at addr. It is safe to repeat. A host that cannot seal refuses with
 // status 422 and the reason.
 func Seal(ctx context.Context, client *rpc.Client, addr string, o SealOrder) (Sealed, error) {
+	if o.Offline {
+		return rpc.Call[Sealed](ctx, client, addr, SealOfflinePath, o)
+	}
 	return rpc.Call[Sealed](ctx, client, addr, SealPath, o)
 }
 

@@ -37,6 +37,8 @@ type Spec struct {
 	Port net.Listener
 	// KeptOutput is how many of its last bytes of output are kept.
 	KeptOutput int
+	// Offline takes the network away before the program starts, and so from each twin too.
+	Offline bool
 	// Output and Inspect are for a replay on a person's own machine. Output, if set, takes all that the process prints. Inspect, if set, leaves
 	// the sandbox out, since that would keep a debugger out too. It is the address at which a bundle's guest waits for one.
 	Output  io.Writer
@@ -59,7 +61,7 @@ type Process struct {
 	guests *guests.Program
 	output tail
 	// dismiss ends wanted, and so the process. end is for what the process itself has done.
-	wanted       context.Context
+	wanted, life context.Context
 	dismiss, end context.CancelCauseFunc
 	// done is closed once exit is set, and nothing is left of the process.
 	done chan struct{}
@@ -79,7 +81,7 @@ func Start(ctx context.Context, spec Spec) (*Process, error) {
 func start(ctx context.Context, spec Spec, prefix string) (*Process, error) {
 	wanted, dismiss := context.WithCancelCause(ctx)
 	ctx, end := context.WithCancelCause(wanted)
-	p := &Process{output: tail{keep: spec.KeptOutput}, wanted: wanted, dismiss: dismiss, end: end, done: make(chan struct{})}
+	p := &Process{output: tail{keep: spec.KeptOutput}, wanted: wanted, life: ctx, dismiss: dismiss, end: end, done: make(chan struct{})}
 	cmd, err := p.spawn(ctx, spec)
 	if err != nil {
 		dismiss(err)
@@ -127,7 +129,16 @@ func (p *Process) spawn(ctx context.Context, spec Spec) (*exec.Cmd, error) {
 	} else if p.watcher, err = sandbox.Seal(cmd, spec.Allowance.Limits()); err != nil {
 		return nil, err
 	}
-	if err := cmd.Start(); err != nil {
+	// Safeguard: a preview's sealed process never has the network.
+	if spec.Offline {
+		if p.watcher.Shut(); p.guests != nil {
+			err = p.guests.MarkSealed()
+		}
+	}
+	if err == nil {
+		err = cmd.Start()
+	}
+	if err != nil {
 		p.watcher.Close()
 		return nil, err
 	}
@@ -198,6 +209,9 @@ func (p *Process) End(cause error) {
 
 // Dismissed reports whether End has been called, or the host is stopping.
 func (p *Process) Dismissed() bool { return p.wanted.Err() != nil }
+
+// Serves reports whether the process still has its port.
+func (p *Process) Serves() bool { return p.life.Err() == nil }
 
 // ReachedOut counts its attempts that were refused.
 func (p *Process) ReachedOut() int64 { return p.watcher.Attempts() }

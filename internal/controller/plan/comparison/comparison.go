@@ -14,6 +14,7 @@
 //	resume.go      what a new leader goes on from
 //	result.go      what the record says
 //	again.go       when a release that waits is compared again
+//	preview.go     how a preview is compared with its parent's program
 package comparison
 
 import (

@@ -65,7 +65,8 @@ func (m Memo) Processes(f *observe.Fleet) (all []Process) {
 // processes returns a set's old one, its new one, and its old one again. No name is used twice, even by another leader.
 func (t try) processes(f *observe.Fleet, release, i int) (three [3]Process) {
 	s := t.sets[i]
-	for place, runs := range [...]int{s.old, release, s.old} {
+	was, now := roles(f, s.old, release)
+	for place, runs := range [...]int{was, now, was} {
 		three[place] = Process{fmt.Sprintf("%s-c%d-e%d-%d%d-%d-%d", f.Record.Name, release, f.Epoch, t.number, i, s.restarts, place), s.host, runs}
 	}
 	return three
@@ -149,6 +150,7 @@ func (t *try) tendSets(s subject) {
 // Until then, it may yet fail to start as the new one has.
 func (t *try) mend(s subject, i int, oldAnswers bool) {
 	seen, set := t.seen(s, i), &t.sets[i]
+	was, now := roles(s.Fleet.Fleet, set.old, s.release.Number)
 	switch refusal := cmp.Or(seen[0].Refusal, seen[1].Refusal, seen[2].Refusal); {
 	case refusal != "":
 		set.trouble = fmt.Sprintf("host %s runs no sealed process: %s", set.host, refusal)
@@ -157,9 +159,9 @@ func (t *try) mend(s subject, i int, oldAnswers bool) {
 	case seen[0].Dismissed || seen[1].Dismissed || seen[2].Dismissed:
 		set.trouble = "its sealed processes kept being ended, as they are at each purge"
 	case seen[0].Exit != "" || seen[2].Exit != "":
-		set.exits, set.trouble = set.exits+1, fmt.Sprintf("release %d does not run sealed: %s", set.old, cmp.Or(seen[0].Exit, seen[2].Exit))
+		set.exits, set.trouble = set.exits+1, fmt.Sprintf("%s does not run sealed: %s", s.nameOf(was), cmp.Or(seen[0].Exit, seen[2].Exit))
 	case seen[1].Exit != "" && oldAnswers:
-		set.exits, set.trouble = set.exits+1, fmt.Sprintf("release %d does not run sealed: %s", s.release.Number, seen[1].Exit)
+		set.exits, set.trouble = set.exits+1, fmt.Sprintf("%s does not run sealed: %s", s.nameOf(now), seen[1].Exit)
 		set.newExits++
 	default:
 		return

@@ -1,4 +1,4 @@
-// Package dryrun plans the rehearsals that lead to no step: `deploy --dry-run`, and the trial before a rollback.
+// Package dryrun plans the rehearsals that lead to no step: `deploy --dry-run`, `preview compare`, and the trial before a rollback.
 //
 // The program is in no record. Its nodes are started as successors are, and copy files as they do, but their steps are never claimed.
 package dryrun
@@ -32,6 +32,8 @@ type State struct {
 	finished map[string]*control.Report
 	// refused has the routes on which the program has refused what the old release served.
 	refused []fleet.Refused
+	// sampler is the node of a preview whose samples are being compared.
+	sampler string
 	ended   bool
 }
 
@@ -74,6 +76,8 @@ func Plan(in Input, last State) Output {
 		d.Result.Done, d.Result.Reason = true, ""
 	case in.RolloutBusy:
 		d.Result.Reason = "waiting for the rollout to end, or to be halted"
+	case f.Confined:
+		out.Ask = d.comparePreview(f, compared)
 	default:
 		out.Steps, out.Orders = d.rehearse(in.Maker)
 		out.Ask = d.compare(f, compared)

@@ -14,7 +14,7 @@ const comparesPreviews = 7
 func (d *State) comparePreview(f *diagnose.Fleet, last comparison.Memo) (ask []string) {
 	holder := f.Holders.Find(func(n *node) bool { return !n.Gone() })
 	switch {
-	case (holder == nil || holder.Report == nil) && d.sampler == "" && !f.Failing(f.Newest.Number):
+	case (holder == nil || holder.Report == nil) && d.sampler == "" && f.Record.Verdict(f.Newest) == "" && !f.CannotRun(f.Newest.Number):
 		d.Result.Reason = "waiting for the preview's node"
 		return nil
 	case holder == nil || holder.Report == nil || d.sampler != "" && d.sampler != holder.Name:

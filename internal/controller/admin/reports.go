@@ -71,7 +71,7 @@ func (s *server) comparePreview(ctx context.Context, c Change[None]) (fleet.DryR
 	case f.Progress.Asleep:
 		return fleet.DryRun{}, cannotCompare(f, fleet.SamplesLost)
 	}
-	// Safeguard: a preview is compared with its own settings and secrets.
+	// The settings and secrets are the preview's.
 	result, err := s.Controller.DryRun(f.Name, c.Request, fleet.Release{Digest: live.Digest, Config: f.Newest().Config})
 	switch {
 	case err != nil || !result.Done:

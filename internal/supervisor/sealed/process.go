@@ -129,7 +129,6 @@ func (p *Process) spawn(ctx context.Context, spec Spec) (*exec.Cmd, error) {
 	} else if p.watcher, err = sandbox.Seal(cmd, spec.Allowance.Limits()); err != nil {
 		return nil, err
 	}
-	// Safeguard: a preview's sealed process never has the network.
 	if spec.Offline {
 		if p.watcher.Shut(); p.guests != nil {
 			err = p.guests.MarkSealed()

@@ -46,9 +46,6 @@ func (s *session) seedPreviews(ctx context.Context, r *Result, program string) e
 	if s.Previews == 0 {
 		return nil
 	}
-	if err := s.findPreviewDomain(ctx); err != nil {
-		return err
-	}
 	s.sayf("Creating %d previews and writing to them", s.Previews)
 	began := time.Now()
 	group, ctx := errgroup.WithContext(ctx)

@@ -205,6 +205,11 @@ func Run(ctx context.Context, w Workload, o Options) (report Report, err error) 
 	}
 	defer func() { err = errors.Join(err, stop()) }()
 	report.Workload = s.Workload
+	if w.Previews > 0 { // An earlier command may have made them.
+		if err := s.findPreviewDomain(ctx); err != nil {
+			return report, err
+		}
+	}
 
 	for _, name := range w.Steps {
 		result := Result{Step: name}

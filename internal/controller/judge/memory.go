@@ -28,10 +28,12 @@ const (
 	busyFactor, roomyBelow = 3, 0.25
 )
 
-// growth follows a node's memory while its ranges stay the same. The live heap is known only
+// growth follows a node's memory while its ranges stay the same, and are wholly its own. The live heap is known only
 // after each collection, and those get rarer as it grows, so a leak shows as ever longer stairs.
 type growth struct {
 	ranges uint64
+	// inheriting says that some range was still waiting for its lease, or a will, at the last reading.
+	inheriting bool
 	// settled is this leader's first reading with those ranges.
 	settled reading
 	// The present spell runs from first to last, and its last rise began at before.
@@ -71,10 +73,13 @@ func (g growth) with(r *control.Report) growth {
 		g.overSince = now.at
 	}
 	quiet := now.at-g.last.at > max(quietLasts, (g.last.at-g.first.at)*3/2)
+	// An heir saves its tails and takes them for its own after it has begun to serve. That is part of the move.
+	moved := g.ranges != r.Storage.RangesVersion || g.inheriting
+	g.inheriting = r.Storage.LeaseLag > 0
 	switch {
-	case g.ranges == r.Storage.RangesVersion && now.bytes >= g.last.bytes+max(leastRise, g.last.bytes/10):
+	case !moved && now.bytes >= g.last.bytes+max(leastRise, g.last.bytes/10):
 		g.before, g.last, g.rises = g.last, now, g.rises+1
-	case g.ranges != r.Storage.RangesVersion, now.bytes < g.last.bytes/10*9, quiet:
+	case moved, now.bytes < g.last.bytes/10*9, quiet:
 		g.ranges, g.first, g.last, g.rises = r.Storage.RangesVersion, now, now, 0
 	}
 	return g

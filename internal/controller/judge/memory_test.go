@@ -56,3 +56,39 @@ func TestABusyNodesGrowthHoldsNoRolloutButALeakDoes(t *testing.T) {
 		}
 	}
 }
+
+// Real heirs of 15 MiB of tails went from 11 MiB to 48 while they carried them.
+func TestTakingOverCellsIsNoLeakAndHidesNone(t *testing.T) {
+	const pause, willAt = 50 * time.Millisecond, 400 * time.Millisecond
+	for name, c := range map[string]struct {
+		// The node leaks so many MiB a second. Its leases lag until lagEnds.
+		leak    float64
+		lagEnds time.Duration
+		// The first doubt and the verdict come within these times, or never if they are zero.
+		doubt, verdict time.Duration
+	}{
+		"an heir":                      {lagEnds: willAt},
+		"the same growth with no move": {doubt: willAt},
+		"an heir that leaks":           {leak: 40, lagEnds: willAt, doubt: willAt + time.Second, verdict: 45 * time.Second},
+		"its will never comes":         {leak: 40, lagEnds: time.Hour, doubt: 52 * time.Second, verdict: 53 * time.Second},
+	} {
+		var g growth
+		first := map[Outcome]time.Duration{}
+		for at := time.Duration(0); at < time.Minute; at += pause {
+			mib := 11 + 37*min(at.Seconds()/willAt.Seconds(), 1) + c.leak*at.Seconds()
+			r := control.Report{Uptime: time.Second + at, Usage: control.Usage{MemoryBytes: int64(mib) << 20, MemoryLimit: 2 << 30}, Storage: control.Storage{RangesVersion: 2}}
+			if at < c.lagEnds {
+				r.Storage.LeaseLag = at + time.Millisecond
+			}
+			g = g.with(&r)
+			if found := g.finding("n"); first[found.Outcome] == 0 {
+				first[found.Outcome] = at
+			}
+		}
+		for outcome, within := range map[Outcome]time.Duration{Doubtful: c.doubt, Bad: c.verdict} {
+			if got := first[outcome]; got > within || got == 0 && within > 0 {
+				t.Errorf("%s: outcome %v came after %v, want within %v", name, outcome, got, within)
+			}
+		}
+	}
+}

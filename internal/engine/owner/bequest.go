@@ -2,6 +2,7 @@ package owner
 
 import (
 	"fmt"
+	"slices"
 
 	"sluice.dev/sluice/internal/base/codec"
 	"sluice.dev/sluice/internal/engine/patch"
@@ -41,7 +42,16 @@ type Stretch struct {
 	Closed *lease.Record `json:"closed,omitempty"`
 }
 
+// usualHead is room for most commits' heads, besides the cell's name.
+const usualHead = 32
+
 func encodeCommits(commits []logged) (b []byte) {
+	room := 0
+	for i := range commits {
+		c := &commits[i]
+		room += int(c.Bytes()) + 8*len(c.Extents) + len(c.Cell) + usualHead
+	}
+	b = slices.Grow(b, room)
 	for _, c := range commits {
 		b = patch.AppendSparse(c.AppendHead(b), c.Extents)
 	}

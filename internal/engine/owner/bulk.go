@@ -3,6 +3,7 @@ package owner
 import (
 	"bytes"
 	"context"
+	"encoding/binary"
 	"encoding/json"
 	"errors"
 	"io"
@@ -39,7 +40,11 @@ func (r remotePeer) sendBulky(ctx context.Context, path string, m bulky) error {
 	if err != nil {
 		return err
 	}
-	body := codec.AppendBytes(nil, head)
+	room := binary.MaxVarintLen64 + len(head)
+	for _, field := range m.bulk() {
+		room += binary.MaxVarintLen64 + len(*field)
+	}
+	body := codec.AppendBytes(make([]byte, 0, room), head)
 	for _, field := range m.bulk() {
 		body = codec.AppendBytes(body, *field)
 	}
@@ -56,7 +61,7 @@ func handleBulky[M any, P interface {
 }](mux *http.ServeMux, path string, f func(context.Context, M) error) {
 	mux.HandleFunc("POST "+path, func(w http.ResponseWriter, r *http.Request) {
 		var m M
-		err := readBulky(http.MaxBytesReader(w, r.Body, maxBulkBytes), P(&m))
+		err := readBulky(http.MaxBytesReader(w, r.Body, maxBulkBytes), r.ContentLength, P(&m))
 		if err != nil {
 			err = &rpc.Error{Status: http.StatusBadRequest, Message: "bad request: " + err.Error()}
 		} else {
@@ -68,8 +73,18 @@ func handleBulky[M any, P interface {
 	})
 }
 
-func readBulky(body io.Reader, m bulky) error {
-	data, err := io.ReadAll(body)
+// readBody reads a body of a stated length into one buffer.
+func readBody(body io.Reader, length int64) ([]byte, error) {
+	if length < 0 || length > maxBulkBytes {
+		return io.ReadAll(body)
+	}
+	data := make([]byte, length)
+	_, err := io.ReadFull(body, data)
+	return data, err
+}
+
+func readBulky(body io.Reader, length int64, m bulky) error {
+	data, err := readBody(body, length)
 	if err != nil {
 		return err
 	}

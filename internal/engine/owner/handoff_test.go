@@ -20,7 +20,7 @@ import (
 )
 
 // startOnTheWire starts an engine whose peers call it over HTTP.
-func startOnTheWire(t *testing.T, store record.Store, name string, memory int64) *Engine {
+func startOnTheWire(t testing.TB, store record.Store, name string, memory int64) *Engine {
 	mux, client := http.NewServeMux(), rpc.NewClient(rpc.Credentials{})
 	server := httptest.NewServer(mux)
 	t.Cleanup(server.Close)

@@ -3,6 +3,7 @@ package owner
 import (
 	"bytes"
 	"context"
+	"io"
 	"net/http"
 	"net/http/httptest"
 	"reflect"
@@ -54,6 +55,13 @@ func TestAMessagesBulkArrivesWholeOrNotAtAll(t *testing.T) {
 	sent := Bequest{Stretches: []Stretch{{Skip: 3, Commits: []byte("abc")}, {Commits: []byte{}}, {Commits: make([]byte, 1<<20)}}}
 	if err := peer.Bequeath(t.Context(), sent); err != nil || !reflect.DeepEqual(<-got, sent) {
 		t.Errorf("the message changed on its way (%v)", err)
+	}
+	whole := codec.AppendBytes(codec.AppendBytes(nil, `{"stretches":[{}]}`), "abc")
+	if _, err := peer.client.Stream(t.Context(), peer.addr, "/peer/bequeath", io.MultiReader(bytes.NewReader(whole))); err != nil || string((<-got).Stretches[0].Commits) != "abc" {
+		t.Errorf("a message of no stated length changed on its way (%v)", err)
+	}
+	if readBulky(bytes.NewReader(whole[:len(whole)-1]), int64(len(whole)), new(Bequest)) == nil {
+		t.Error("a message that was shorter than its stated length was taken")
 	}
 	cut := append(codec.AppendBytes(nil, `{"stretches":[{}]}`), 5, 'a')
 	if _, err := peer.client.Stream(t.Context(), peer.addr, "/peer/bequeath", bytes.NewReader(cut)); err == nil || len(got) > 0 {

@@ -89,7 +89,7 @@ A record with a will has format 4, since older code would rewrite it without the
 a giver takes any conflict for the end of its handoff, and would trim its tail away.
 
 Such a fencer would also complete a mark with position 0, beside a carried tail. We considered a flag in the lease that says "slot 0 counts", but the same fencer would ignore that in B's log. So the batch of a mark that may lead to a will has format 4, and it refuses the log.
-That leaves OPS4 among the known issues.
+That leaves SERVE85 among the known issues.
 
 ## Store requests, by cause
 
@@ -150,7 +150,7 @@ A model that had not written wills read the code against the invariants, and tri
 **A purge waited for ever.** A giver was killed after its will, during a rollback to 0.5.0. The leader asks a node of the newest release to delete such a log, and that one called the record damaged.
 Preferring a newer sweeper would fail once none is left. So the leader now deletes a log that is refused for its format. It has no client for relays and seals the node's lanes, which is rare enough.
 
-**OPS4 is real, and was called damage.** To show it, give the store 200 ms, stop giver and heir once the heir's tail object appears, keep their program from starting, roll back to 0.5.0 and kill them.
+**SERVE85 is real, and was called damage.** To show it, give the store 200 ms, stop giver and heir once the heir's tail object appears, keep their program from starting, roll back to 0.5.0 and kill them.
 The ranges stayed down, and the status said to put the log back. Deploying a program of 0.6.0 brought back every cell, and the status now says to do that. While the giver's own release starts, its replacement recovers it.
 The leader cannot complete the mark itself, since that takes packs.
 

@@ -70,6 +70,6 @@ func TestOtherWorkCrowdsOutRequestsWithoutEachSafeguard(t *testing.T) {
 func TestOtherWorkIsStarvedWithoutEachSafeguard(t *testing.T) {
 	failWithout(t, []removal{
 		{"timers and other work share the backlog's time", "b.timersLead <= 0", "true", "TestALetterDoesNotWaitForABurstOfTimersToEnd"},
-		{"a job waits for the processor only once", "t.backlog != nil", "false", "TestOneCellsTimersGetTheirShareWhileRequestsOverloadTheNode"},
+		{"a job waits for the processor only once", "t.backlog != nil", "false", "TestOneCellsTimersGetTheirShareBehindALongLineOfRequests"},
 	})
 }

@@ -19,7 +19,9 @@ const (
 	leastOverdue = 25 * time.Millisecond
 	stalledAfter = time.Second
 	slowRun      = 4
-	never        = time.Duration(1<<63 - 1)
+	// rereadAfter is how many times Silent pass before an open node's record is read again. One that has only gone back to another lane is silent here until it trims its log.
+	rereadAfter = 4
+	never       = time.Duration(1<<63 - 1)
 )
 
 // hold is all that a relay knows of its lane, and decides what each slot carries. It does no I/O.
@@ -58,6 +60,8 @@ type rider struct {
 	// accepted is when it last sent any batch that the lane took.
 	accepted time.Duration
 	closed   bool
+	// asked says that its record has been read since it last sent a batch.
+	asked bool
 }
 
 // ticket is one batch in the lane.
@@ -97,6 +101,7 @@ func (h *hold) accept(p lane.Parcel, done lane.Done, now time.Duration) error {
 	if r.closed {
 		return lane.ErrClosed
 	}
+	r.asked = false
 	h.pass(r, p.Trim, now)
 	if len(p.Data) > lane.MaxBatchBytes || !h.hasRoom(p.Size()) {
 		return lane.ErrFull
@@ -301,6 +306,13 @@ func (h *hold) close(node string, now time.Duration) (batches []lane.Batch, drai
 	return batches, drained
 }
 
+// noteRecord notes the first batch that a silent node's record has not passed.
+func (h *hold) noteRecord(node string, needed uint64, now time.Duration) {
+	r := h.rider(node)
+	r.asked = true
+	h.pass(r, needed, now)
+}
+
 // tidy moves the trim mark over the slots that no node needs, and has the batches of stuck nodes
 // move to new slots, so that their old ones can go too. It returns the nodes whose records are worth reading.
 func (h *hold) tidy(now time.Duration) (silent []string) {
@@ -312,6 +324,7 @@ func (h *hold) tidy(now time.Duration) (silent []string) {
 		}
 		switch {
 		case now-r.heard < h.Silent:
+		case len(r.tickets) > 0 && r.asked && !r.closed && now-r.heard < rereadAfter*h.Silent:
 		case len(r.tickets) > 0:
 			silent = append(silent, node)
 		// Safeguard: remembering a closed node.

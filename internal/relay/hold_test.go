@@ -43,3 +43,23 @@ func TestAFullSlotLeavesWithoutWaitingForTheTimetable(t *testing.T) {
 		t.Error("the batch that was left over leaves early too")
 	}
 }
+
+func TestARecordThatHasNotMovedIsReadAgainLessOftenUnlessItsNodeIsClosed(t *testing.T) {
+	h := &hold{Tuning: DefaultTuning(), riders: map[string]*rider{}}
+	for _, node := range []string{"closed", "open"} {
+		if err := h.accept(lane.Parcel{Batch: lane.Batch{Node: node, Data: []byte("x")}}, func(uint64, error) {}, 0); err != nil {
+			t.Fatal(err)
+		}
+	}
+	h.close("closed", 0)
+	reads := map[string]int{}
+	for now := time.Duration(0); now <= 30*time.Second; now += h.Upkeep {
+		for _, node := range h.tidy(now) {
+			reads[node]++
+			h.noteRecord(node, 0, now)
+		}
+	}
+	if reads["closed"] != 10 || reads["open"] != 3 {
+		t.Errorf("in 30 s the records were read %v times", reads)
+	}
+}

@@ -67,7 +67,7 @@ func (c *carrier) askAfter(nodes []string) error {
 	for _, node := range nodes {
 		group.Go(func() error {
 			needed, _ := nodelog.FirstNeeded(c.ctx, c.fleet.store, node) // A record that cannot be read has passed nothing.
-			return c.with(func(h *hold, now time.Duration) { h.pass(h.rider(node), needed, now) })
+			return c.with(func(h *hold, now time.Duration) { h.noteRecord(node, needed, now) })
 		})
 	}
 	return group.Wait()

@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"net/http"
+	"sync"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -84,6 +85,31 @@ func TestATimerDoesNotWaitForABurstOfMailToEnd(t *testing.T) {
 }
 
 func TestOneCellsTimersGetTheirShareWhileRequestsOverloadTheNode(t *testing.T) {
+	besideTimers(t, func(t *testing.T, w *World, length time.Duration) {
+		got := sendEvery(w, 3*time.Millisecond, length, func(i int) *link.Request { return w.Request(fmt.Sprint("other-", i%500), "/brief") })
+		if t.Logf("the requests got %+v", got); got.refused == 0 {
+			t.Error("none was refused")
+		}
+	})
+}
+
+// Clients that wait for their answers keep the line long, and yet cause no flood that would shorten it.
+func TestOneCellsTimersGetTheirShareBehindALongLineOfRequests(t *testing.T) {
+	besideTimers(t, func(_ *testing.T, w *World, length time.Duration) {
+		var clients sync.WaitGroup
+		for i := range 100 {
+			clients.Go(func() {
+				for began := time.Now(); time.Since(began) < length; {
+					w.Expect(w.Request(fmt.Sprint("other-", i), "/brief"), "200")
+				}
+			})
+		}
+		clients.Wait()
+	})
+}
+
+// besideTimers checks the share of a place that one cell's timers get while send keeps the node busy.
+func besideTimers(t *testing.T, send func(t *testing.T, w *World, length time.Duration)) {
 	testkit.Slow(t)
 	const timers, each, length = 100, 20 * time.Millisecond, 8 * time.Second
 	var fired atomic.Int64
@@ -104,11 +130,10 @@ func TestOneCellsTimersGetTheirShareWhileRequestsOverloadTheNode(t *testing.T) {
 		w.Expect(w.Request("alarms", "/timers"), "200")
 		var meanwhile atomic.Int64
 		time.AfterFunc(2*time.Second+length, func() { meanwhile.Store(fired.Load()) })
-		got := sendEvery(w, 3*time.Millisecond, length+3*time.Second, func(i int) *link.Request { return w.Request(fmt.Sprint("other-", i%500), "/brief") })
+		send(t, w, length+3*time.Second)
 		share := float64(meanwhile.Load()) * each.Seconds() / length.Seconds()
-		t.Logf("the requests got %+v, and timers had %.3f of a place", got, share)
-		if got.refused == 0 || share < 0.05 || share > 0.25 {
-			t.Errorf("the requests got %+v, and timers had %.3f of a place", got, share)
+		if t.Logf("timers had %.3f of a place", share); share < 0.05 || share > 0.25 {
+			t.Error("that is not their share")
 		}
 	})
 }

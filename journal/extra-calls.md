@@ -79,3 +79,14 @@ The gauge repeats a call once a later one is answered, and the three sound proce
 The gauge's lines and the store's shedding were not measured apart. In a unit test, 200 queued writes take at most 203 attempts with lines.
 
 None of this has been run with 1,000 nodes, or on a real bucket.
+
+## A relay that goes on asking
+
+`TestLateLanesKeepTheirRiders` began to fail when a cheaper start of lanes lowered its baseline from 736 calls in 3 s to 663. Its fleet had always made about 1,020 after the fault, against 843 in the same seconds without one.
+In the fault each node had sent a few batches to the standby relay, and then gone back. The standby took them for silent, and read all 180 records every 3 or 4 s until the nodes trimmed their logs. That is work which outlasts its cause.
+
+| option | why not |
+| --- | --- |
+| Have nodes tell every relay their trim marks | It needs no read at all, but a new message, which relays of 0.5.0 lack. |
+| So many reads a second | The first read of each retired node would wait too, and with 1,000 nodes a lane would keep a minute of batches. |
+| **A record that has not moved is read again after 12 s** | Chosen. The first read, and those of a fenced node, come as soon as before. A purge may wait 9 s longer for such a lane. |

@@ -29,6 +29,6 @@
 **What is left** is GATE35. Go's clock and SQLite's are not set back. An old sample does not say whether a session or a token refused it. A token that expires within those 30 s passes for a session.
 
 **Tests.** `TestAFreshWriteThatTheOldReleaseDoesNotRepeatIsNamedUnlessAStaleCacheExplainsThat` and `TestARouteNoneOfWhoseWritesCanBeRepeatedHasItsSamplesExcused`.
-On real processes: `TestARouteThatNeedsASessionInMemoryIsNamedAndHoldsNothing`, `TestATypeScriptSampleWhoseTokenHasExpiredRunsAtItsOwnTime` and `TestAnExpiredTokenLeavesAGoRouteUntestedUntilThatIsAccepted`.
+On real processes: `TestARouteThatNeedsASessionInMemoryIsNamedAndHoldsNothing`, `TestATypeScriptSampleWhoseTokenHasExpiredRunsAtItsOwnTime` and `TestAGoRouteWhoseTokenHasExpiredIsUntestedOrTriedWithALaterOne`.
 
 The tester also read the three tests of `shapes_test.go` that stored samples had changed. Each now asks for more: a write that is no longer done is owed, and a request runs on the answers that it had.

@@ -90,3 +90,5 @@ In the fault each node had sent a few batches to the standby relay, and then gon
 | Have nodes tell every relay their trim marks | It needs no read at all, but a new message, which relays of 0.5.0 lack. |
 | So many reads a second | The first read of each retired node would wait too, and with 1,000 nodes a lane would keep a minute of batches. |
 | **A record that has not moved is read again after 12 s** | Chosen. The first read, and those of a fenced node, come as soon as before. A purge may wait 9 s longer for such a lane. |
+
+A second reader (a model) found an older hole there, by reading. A read that failed counted as fresh word of the record, so a purged batch could move past the slots that its purge waited for. Now only an answer counts.

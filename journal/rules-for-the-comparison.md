@@ -61,13 +61,13 @@ A Go handler that checked a token's age left its route untested, and held a rele
 2. **With a later request's credentials,** if its caller was turned away. Nobody can tell which part of a request is the credential, so it gets the other's cell's name, and its values of the headers and parameters that both have.
    It keeps its own state. That counts only if the old release then ends as the real event did, and still writes.
 
-If the caller is turned away even so, the route is named and holds nothing, as one that needs the network does. **That lets a bad release pass which was held as untested before,** along with every sound one.
+If the caller is turned away even so, the route is untested and holds. At first it was only named, as one that needs the network is. A second reader (a model) pointed out that a bad release then passed which had been held, so that was taken back.
 It takes a Go handler that checks the age itself, and no later request whose credentials fit, as when sessions are rows of the cell. Checking in `App.Admit` or in SQL avoids it.
 
 | other option | why not |
 | --- | --- |
 | Set Go's clock back | That needs a patched runtime, which [a prototype](stored-samples.md#options) rejected. |
-| Keep holding | The release would wait for a person whenever a rare route had been called since the last one. |
+| Name the route, and hold nothing | It spares a sound release one acceptance, and lets every bad one through on the rare routes that stored samples are for. |
 | Also borrow the other request's state | The sample's ids seldom exist there, and `rollout diff` would show a request with a state that it never met. |
 
 ## Questions with the time in them (GATE12)
@@ -104,4 +104,5 @@ With their time bounded too, it was held in 4 of 6. So few runs cannot tell whet
 
 - **GATE14.** If every sample has gone, or the only one that looked different, a bad release and a sound one have left the same record. One of the two must get the wrong answer, and a wait loses nothing.
 - **GATE34.** A sample that differed is a state that the app has made, and other cells may have it too. Its cell's deletion cannot end it, or no route that deletes a cell would have a sample. A purge does, and so does an acceptance.
+- That reader found these two to be only partly proofs. A sample in doubt could be stored before its node is lost, and GATE34 is a policy. Both err towards a wait.
 - **K5.19** has [its proof](bug-check-stops-before-the-move.md#j30-the-last-writes).

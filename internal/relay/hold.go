@@ -7,6 +7,8 @@ import (
 	"slices"
 	"time"
 
+	"sluice.dev/sluice/internal/base/bucket"
+	"sluice.dev/sluice/internal/base/record"
 	"sluice.dev/sluice/internal/protocol/lane"
 )
 
@@ -60,8 +62,9 @@ type rider struct {
 	// accepted is when it last sent any batch that the lane took.
 	accepted time.Duration
 	closed   bool
-	// asked says that its record has been read since it last sent a batch.
-	asked bool
+	// asked says that its record has been asked for since it last sent a batch, and askedAt when that last ended.
+	asked   bool
+	askedAt time.Duration
 }
 
 // ticket is one batch in the lane.
@@ -306,11 +309,14 @@ func (h *hold) close(node string, now time.Duration) (batches []lane.Batch, drai
 	return batches, drained
 }
 
-// noteRecord notes the first batch that a silent node's record has not passed.
-func (h *hold) noteRecord(node string, needed uint64, now time.Duration) {
+// noteRecord notes the first batch that a silent node's record has not passed, or why that could not be read.
+// A missing or damaged record has passed nothing. A store that fails gives no word at all.
+func (h *hold) noteRecord(node string, needed uint64, err error, now time.Duration) {
 	r := h.rider(node)
-	r.asked = true
-	h.pass(r, needed, now)
+	r.asked, r.askedAt = true, now
+	if err == nil || errors.Is(err, bucket.ErrNotFound) || errors.Is(err, record.ErrDamaged) {
+		h.pass(r, needed, now)
+	}
 }
 
 // tidy moves the trim mark over the slots that no node needs, and has the batches of stuck nodes
@@ -323,8 +329,8 @@ func (h *hold) tidy(now time.Duration) (silent []string) {
 			h.busy++
 		}
 		switch {
-		case now-r.heard < h.Silent:
-		case len(r.tickets) > 0 && r.asked && !r.closed && now-r.heard < rereadAfter*h.Silent:
+		case now-max(r.heard, r.askedAt) < h.Silent:
+		case len(r.tickets) > 0 && r.asked && !r.closed && now-r.askedAt < rereadAfter*h.Silent:
 		case len(r.tickets) > 0:
 			silent = append(silent, node)
 		// Safeguard: remembering a closed node.

@@ -1,6 +1,7 @@
 package relay
 
 import (
+	"context"
 	"testing"
 	"time"
 
@@ -56,10 +57,26 @@ func TestARecordThatHasNotMovedIsReadAgainLessOftenUnlessItsNodeIsClosed(t *test
 	for now := time.Duration(0); now <= 30*time.Second; now += h.Upkeep {
 		for _, node := range h.tidy(now) {
 			reads[node]++
-			h.noteRecord(node, 0, now)
+			h.noteRecord(node, 0, nil, now)
 		}
 	}
 	if reads["closed"] != 10 || reads["open"] != 3 {
 		t.Errorf("in 30 s the records were read %v times", reads)
+	}
+}
+
+func TestAStuckBatchMovesOnlyOnceItsNodesRecordHasBeenRead(t *testing.T) {
+	h := &hold{Tuning: DefaultTuning(), riders: map[string]*rider{}}
+	if err := h.accept(lane.Parcel{Batch: lane.Batch{Node: "a", Data: []byte("x")}}, func(uint64, error) {}, 0); err != nil {
+		t.Fatal(err)
+	}
+	s, _ := h.depart(time.Second, 0)
+	h.land(s, time.Second)
+	now := h.Stuck + time.Minute
+	for _, err := range []error{context.DeadlineExceeded, nil} {
+		h.noteRecord("a", 0, err, now)
+		if h.tidy(now); len(h.waiting) > 0 != (err == nil) {
+			t.Errorf("after a read that got %v, %d batches wait to move", err, len(h.waiting))
+		}
 	}
 }

@@ -66,8 +66,8 @@ func (c *carrier) askAfter(nodes []string) error {
 	group.SetLimit(parallelRecords)
 	for _, node := range nodes {
 		group.Go(func() error {
-			needed, _ := nodelog.FirstNeeded(c.ctx, c.fleet.store, node) // A record that cannot be read has passed nothing.
-			return c.with(func(h *hold, now time.Duration) { h.noteRecord(node, needed, now) })
+			needed, err := nodelog.FirstNeeded(c.ctx, c.fleet.store, node)
+			return c.with(func(h *hold, now time.Duration) { h.noteRecord(node, needed, err, now) })
 		})
 	}
 	return group.Wait()

@@ -21,13 +21,14 @@ func (p pinning) deleteWithToken(life time.Duration) {
 	time.Sleep(time.Until(until))
 }
 
-func TestAGoRouteWhoseTokenHasExpiredIsNamedOrTriedWithALaterOne(t *testing.T) {
+func TestAGoRouteWhoseTokenHasExpiredIsUntestedOrTriedWithALaterOne(t *testing.T) {
 	p := startPinning(t, 1, "")
 	p.deleteWithToken(31 * time.Second) // By then the sample is not fresh.
-	p.Run("deploy", fleet, p.program("v2"), "--wait")
-	if said := p.Run("rollout", "status", fleet); !strings.Contains(said, "Not compared: DELETE /notes/{id}, since its credentials have expired") {
-		t.Errorf("the route is not named in:\n%s", said)
-	}
+	p.wantHeld("wipes", "DELETE /notes/{id} - unfinished", "untested")
+	p.wantHeld("v2", "DELETE /notes/{id} - unfinished", "untested")
+	p.Run("rollout", "accept", fleet)
+	p.Await(fleet, rig.Status.Ready)
+	p.Run("deploy", fleet, p.program("v3"), "--wait")
 	p.send(http.MethodPost, fmt.Sprint("/bob/notes?until=", time.Now().Add(time.Hour).UnixMilli()), "hello")
 	p.wantHeld("wipes", "DELETE /notes/{id} rows.notes.removed length")
 }

@@ -59,9 +59,6 @@ func (p *replay) repeat(ctx context.Context, all results, seen compare.Observati
 	}
 	route := s.trial.Route
 	unrun := compare.Observation{Skip: compare.Untested}
-	if turnedAway {
-		unrun.Skip = compare.Expired
-	}
 	// Safeguard: a stale cache is no reason to leave a write uncompared.
 	if all[0].Met {
 		// Fresh processes are dear, so a route gets them only until one of its writes has counted, and only once for samples that are not fresh.

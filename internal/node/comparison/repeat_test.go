@@ -122,9 +122,9 @@ func TestAStoredWriteWhoseTokenHasExpiredRunsAtItsOwnTimeOrWithALaterToken(t *te
 				found := await(th, order, ended)
 				var gaps []compare.Gap
 				if !c.compared {
-					gaps = []compare.Gap{{Route: "DELETE /", Why: compare.Expired}}
+					gaps = []compare.Gap{{Route: "DELETE /", Why: compare.Untested}}
 				}
-				if differs := c.compared && condition != `n = ?`; (spots(found) != nil) != differs || !slices.Equal(found.Findings.Gaps(), gaps) || found.Findings.IsUntested("DELETE /") || len(found.Owed) > 0 {
+				if differs := c.compared && condition != `n = ?`; (spots(found) != nil) != differs || !slices.Equal(found.Findings.Gaps(), gaps) || found.Findings.IsUntested("DELETE /") == c.compared || c.compared && len(found.Owed) > 0 {
 					t.Errorf("it owes %q, has found %q, and has the gaps %v", found.Owed, spots(found), found.Findings.Gaps())
 				}
 				th.Old.Comparison.Forget(func(cell string) bool { return cell == "ada" })

@@ -96,7 +96,7 @@ func (t *trio) settle(
 		if !first.Skip.SaysNothing() && served.Refuses() {
 			found.Findings.Add(compare.Findings{route: {Refused: 1}})
 		}
-		if !first.Skip.SaysNothing() && first.Skip != compare.Expired && kept.wrote {
+		if !first.Skip.SaysNothing() && kept.wrote {
 			found.Findings.Add(compare.Findings{route: {Writes: 1}})
 		}
 	})
@@ -155,7 +155,7 @@ func (t *trio) compare(ctx context.Context, kept *sample) (cellBytes int, skip c
 		cellBytes, skip, err = t.compareEvent(ctx, kept, s)
 	}
 	if err == nil && (!skip.SaysNothing() || skip == compare.Untested || skip == compare.AsksTooMuch) {
-		t.round.noteStored(kept, !skip.SaysNothing() && skip != compare.Expired)
+		t.round.noteStored(kept, !skip.SaysNothing())
 	}
 	return cellBytes, skip, err
 }

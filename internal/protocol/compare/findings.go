@@ -51,7 +51,6 @@ const (
 	OutOfDate      Skip = "the old release now refuses it too"
 	Untested       Skip = "the old release no longer does what the real write did"
 	Unrepeatable   Skip = "the old release does not repeat even a fresh write, as when a session is in its memory"
-	Expired        Skip = "its credentials have expired, or its session is in the app's memory"
 	OldState       Skip = "the new migrations fail on its cell as that was then"
 	NoSample       Skip = "no recent request was kept"
 	NoTime         Skip = "no time was left"

@@ -157,3 +157,5 @@ The leader cannot complete the mark itself, since that takes packs.
 **A will could outgrow its readers.** The roles read no record of over 1 MiB, and ranges never merge. By calculation, a fleet that shrank from 1,000 nodes to one could make such a will. A giver of over 16,384 ranges now uses packs.
 
 **Changed tests.** `deployIntoPacks` and `withoutWills` keep each check and limit. In the fault suite they cover only the rollout of a set-up, so later ones make wills.
+
+`TestWhatALostZoneCostsInMidRollout` now waits for its splits before it counts. It still tells warm copies from none: 88 reads of packs against 396, with a limit of 170.

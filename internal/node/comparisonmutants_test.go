@@ -14,7 +14,7 @@ func TestAComparisonGoesWrongWithoutEachSafeguard(t *testing.T) {
 		{"a doubt outlasts its round", "doubts.openIn(known)", "doubts.openIn(nil)", "TestALaterRoundSettlesADoubtWhoseRepeatsWereCutOff"},
 		{"a seed is no difference", "c.Seeded > 0,", "", "TestAValueThatEachProcessFixesIsNoDifferenceAndHidesNone"},
 		{"a seed hides no difference that stands", "c.Stands > 0", "false", "TestASeedHidesNoDifferenceOfAnotherSampleAtItsPath"},
-		{"an expired token is replaced by a later request's", "turnedAway &&", "false &&", "TestAStoredWriteWhoseTokenHasExpiredRunsAtItsOwnTimeOrWithALaterToken"},
+		{"an expired token is replaced by a later request's", "turnedAway &&", "false && turnedAway &&", "TestAStoredWriteWhoseTokenHasExpiredRunsAtItsOwnTimeOrWithALaterToken"},
 		{"noise erases no proof", "c.Proven > 0", "false", "TestLaterNoiseDoesNotEraseASampleThatAlwaysDiffers"},
 		{"a failure that only the seal explains is no trial", "now == compare.Fails", "false", "TestAShapeThatFailsOnlyWhenSealedHasNotBeenTried"},
 		{"each shape of request is tried", `s.served != ""`, "false", "TestARoundThatIsShortOfTimeStillTriesEachShapeOfRequest"},

@@ -44,6 +44,7 @@ func keepSealed(ctx context.Context, r *runner, p comparison.Process) func() {
 	t := r.term
 	release, _ := r.known.Release(p.Release)
 	order := host.SealOrder{FetchOrder: r.fetchOrder(p.Host, release), Config: r.launchConfig(lease.Node{Name: p.Name, Release: p.Release}, release), Offline: r.policy.Confined}
+	order.KeepPriority = p.KeepPriority && !order.Offline // A preview never gets a node's priority.
 	var addr string
 	if i := slices.IndexFunc(r.known.Hosts, func(h observe.Host) bool { return h.Name == p.Host }); i >= 0 {
 		addr = r.known.Hosts[i].Addr

@@ -106,10 +106,12 @@ func (s *Supervisor) sealOnce(ctx context.Context, o host.SealOrder) (*seal, err
 	home := filepath.Join(s.sealedDir(), name)
 	addr := net.JoinHostPort(s.config.Ports.Advertise, strconv.Itoa(port.Addr().(*net.TCPAddr).Port))
 	p := &seal{fleetID: o.Config.FleetID, ordered: time.Now(), addr: addr + "/" + name, offline: o.Offline}
+	allowance := allowanceFor(o.Config.Limits)
+	allowance.KeepPriority = o.KeepPriority
 	p.Process, err = sealed.Start(s.ctx, sealed.Spec{
 		Program: s.programs.path(o.Digest), Home: home, Env: environment(sealed.DataDir(home), host.StartOrder{Env: o.Env, Format: record.CommitFormat}),
 		Config:    s.withOwnKeys(o.Config, rekey.Node{FleetID: o.Config.FleetID, Confined: true}),
-		Allowance: allowanceFor(o.Config.Limits), Port: port, KeptOutput: lastWordsWithin, Offline: o.Offline,
+		Allowance: allowance, Port: port, KeptOutput: lastWordsWithin, Offline: o.Offline,
 	})
 	if err == nil {
 		s.seals.add(name, p)

@@ -284,13 +284,17 @@ func TestASocketThatWasShutDownSendsNothingOnceConnected(t *testing.T) {
 	}
 }
 
-func TestASealedProcessHasLowPriority(t *testing.T) {
+func TestASealedProcessHasLowPriorityUnlessItsOrderSaysOtherwise(t *testing.T) {
 	h := sealingHost(t)
 	niceness := func(pid int) int { return 20 - testkit.Must(syscall.Getpriority(syscall.PRIO_PROCESS, pid)) }
-	p := h.seal(h.sealOrder("low"))
-	testkit.Must(askSealed(p, "knows", ""))
-	if got, want := niceness(p.PID), max(niceness(0), 10); got != want {
-		t.Errorf("its niceness is %d, want %d", got, want)
+	for keep, want := range map[bool]int{false: max(niceness(0), 10), true: niceness(0)} {
+		order := h.sealOrder(fmt.Sprint("keeps-", keep))
+		order.KeepPriority = keep
+		p := h.seal(order)
+		testkit.Must(askSealed(p, "knows", ""))
+		if got := niceness(p.PID); got != want {
+			t.Errorf("with KeepPriority %v, its niceness is %d, want %d", keep, got, want)
+		}
 	}
 }
 

@@ -44,6 +44,8 @@ type SealOrder struct {
 	Env    map[string]string `json:"env,omitempty"`
 	// Offline is for a preview's processes. They never have the network, and the fleet's confined node on the same host may call them.
 	Offline bool `json:"offline,omitempty"`
+	// KeepPriority runs it at the priority of a node, and not below.
+	KeepPriority bool `json:"keepPriority,omitempty"`
 	// End ends the process now, and starts none.
 	End bool `json:"end,omitempty"`
 }

@@ -28,11 +28,13 @@ const (
 type Allowance struct {
 	MemoryBytes int64 `json:"memoryBytes"`
 	DiskBytes   int64 `json:"diskBytes"`
+	// KeepPriority is as in Limits.
+	KeepPriority bool `json:"keepPriority,omitempty"`
 }
 
 // Limits are the kernel's backstop between two checks. They are wider, since address space that is mapped but untouched counts as data.
 func (a Allowance) Limits() Limits {
-	return Limits{DataBytes: uint64(2*a.MemoryBytes + 256<<20), FileBytes: uint64(a.DiskBytes)}
+	return Limits{DataBytes: uint64(2*a.MemoryBytes + 256<<20), FileBytes: uint64(a.DiskBytes), KeepPriority: a.KeepPriority}
 }
 
 // Watch calls offends whenever a process or its directory is found to exceed the allowance, until ctx ends.

@@ -26,7 +26,7 @@ func become(p plan) error {
 		name string
 		run  func() error
 	}{
-		{"lower the priority", yield},
+		{"lower the priority", func() error { return yield(p.Limits) }},
 		{"drop privileges", dropPrivileges},
 		{"restrict files with Landlock", func() error { return restrictFiles(p.Path, p.Dir, p.Code, p.WatcherFD != 0) }},
 		{"set limits", func() error { return setLimits(p.Limits) }},
@@ -42,10 +42,13 @@ func become(p plan) error {
 	return fmt.Errorf("cannot run the program: %w", syscall.Exec(p.Path, p.Args, p.Env))
 }
 
-// yield makes the process the first to go when memory runs out, and the last to get the CPU.
-func yield() error {
+// yield makes the process the first to go when memory runs out, and the last to get the CPU unless it is to keep its priority.
+func yield(l Limits) error {
 	// These files are missing or read-only on some machines, and isolation does not rest on them.
 	_ = os.WriteFile("/proc/self/oom_score_adj", []byte("1000"), 0)
+	if l.KeepPriority {
+		return nil
+	}
 	if session, _ := unix.Getsid(0); session == os.Getpid() {
 		// Where the scheduler groups by session, a thread's own niceness counts only within its session.
 		_ = os.WriteFile("/proc/self/autogroup", []byte(strconv.Itoa(niceness)), 0)

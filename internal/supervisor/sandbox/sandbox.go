@@ -35,6 +35,8 @@ type Limits struct {
 	StackBytes uint64
 	// Code has further folders that the program may read and load, if they exist.
 	Code []string
+	// KeepPriority leaves the program its parent's claim on the processors. Otherwise it gets about a tenth of that.
+	KeepPriority bool
 }
 
 // plan is what the helper is told. With no Path it confines itself and exits.

@@ -50,6 +50,8 @@ func (t try) newKeepsExiting() bool {
 type Process struct {
 	Name, Host string
 	Release    int
+	// KeepPriority is as in host.SealOrder.
+	KeepPriority bool
 }
 
 // Processes returns all that are wanted now.
@@ -67,7 +69,7 @@ func (t try) processes(f *observe.Fleet, release, i int) (three [3]Process) {
 	s := t.sets[i]
 	was, now := roles(f, s.old, release)
 	for place, runs := range [...]int{was, now, was} {
-		three[place] = Process{fmt.Sprintf("%s-c%d-e%d-%d%d-%d-%d", f.Record.Name, release, f.Epoch, t.number, i, s.restarts, place), s.host, runs}
+		three[place] = Process{fmt.Sprintf("%s-c%d-e%d-%d%d-%d-%d", f.Record.Name, release, f.Epoch, t.number, i, s.restarts, place), s.host, runs, t.number > 1}
 	}
 	return three
 }

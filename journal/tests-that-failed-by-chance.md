@@ -127,3 +127,8 @@ The slowest ran only once or twice in that time.
 | the mutant "waiting for every holder's findings" | at 99538b57, no seed had found it out after 3 minutes | The seeds found it out at 67657e85. Since then a comparison that ends early gets a second try, which probably hides it. | A test of the comparison's planner now finds it out, 20 times in 20. |
 
 All the other mutants were found out at 67657e85 or soon after, as were the nine that were added until 7250b6fc.
+
+## A stream that begins as its gateway stops
+
+`TestEveryAnswerHasTheIDByWhichItsNodeKnowsIt` failed once under the race detector. A stopping gateway waits for its connections, and then for a `WaitGroup` of sockets and streams. A stream whose client had just left joined that group from zero during the wait, which a `WaitGroup` forbids.
+The count is now one that allows it.

@@ -108,7 +108,7 @@ type Gateway struct {
 	// staying ends when the stop's delay begins, open when shutdown does, and life when its grace is over.
 	staying, open, life context.Context
 	stopDelay           time.Duration
-	sockets             sync.WaitGroup
+	sockets             errands
 }
 
 // tenant is a fleet or a preview, as this gateway serves it.
@@ -192,7 +192,7 @@ func Run(ctx context.Context, c Config) error {
 	if listener.Wait(life); life.Err() != nil {
 		return server.Close()
 	}
-	g.sockets.Wait()
+	g.sockets.wait()
 	return nil
 }
 

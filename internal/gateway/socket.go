@@ -71,8 +71,8 @@ func (g *Gateway) serveSocket(w http.ResponseWriter, r *http.Request, t *tenant,
 		t.metrics.reject(w, r, http.StatusBadRequest, "this is not a WebSocket handshake of version 13 over HTTP/1.1")
 		return
 	}
-	g.sockets.Add(1)
-	defer g.sockets.Done()
+	g.sockets.begin()
+	defer g.sockets.end()
 	request.Socket = link.Socket{Op: link.SocketOpen, ID: request.ID}
 	request.Header = r.Header.Clone()
 	cleanRequest(request.Header)
@@ -84,7 +84,7 @@ func (g *Gateway) serveSocket(w http.ResponseWriter, r *http.Request, t *tenant,
 	if response.Outcome != link.Answered || response.Status != http.StatusSwitchingProtocols {
 		if response.Outcome == link.Unknown { // The cell may have accepted the socket.
 			l, held := line{g, t, who, request.ID}, slot.Move()
-			g.sockets.Go(func() {
+			g.sockets.run(func() {
 				defer held.Release()
 				l.hangUp(websocket.StatusAbnormalClosure, "")
 			})
@@ -106,7 +106,7 @@ func (g *Gateway) serveSocket(w http.ResponseWriter, r *http.Request, t *tenant,
 	}
 	held := slot.Move()
 	// This goroutine's stack has grown deep, and holds the request, its answer and net/http's buffers. Each collection would scan them.
-	g.sockets.Go(func() {
+	g.sockets.run(func() {
 		defer held.Release()
 		defer logPanic(g.log, s.who)
 		s.run(g.open)

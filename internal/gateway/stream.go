@@ -107,10 +107,10 @@ func (s *stream) resetOnClose(reset bool) {
 // run returns once the app has ended the stream. After any other end it aborts the answer, which must not look whole.
 func (s *stream) run(slot *quota.Share) {
 	g := s.gateway
-	g.sockets.Add(1)
+	g.sockets.begin()
 	defer func() { // The client does not wait for this.
 		go func() {
-			defer g.sockets.Done()
+			defer g.sockets.end()
 			s.hangUp(s.code, s.reason)
 		}()
 	}()

@@ -98,7 +98,7 @@ func TestAComparisonThatDoesNotFinishIsTriedAgainAndThenHolds(t *testing.T) {
 		}
 		s.holder = func(node string, order *control.ComparisonOrder) control.Comparison {
 			said := c.first
-			if order.Extra > 0 {
+			if order.Extra > 0 && s.Memo.Processes(s.Fleet)[0].KeepPriority {
 				said, again = c.second, true
 			}
 			return said[node[len(node)-1]-'0']
@@ -462,7 +462,7 @@ func TestAShapeWhoseTrialShowedNothingHoldsItsRouteUntilItHasHadAnother(t *testi
 		s.holder = func(node string, order *control.ComparisonOrder) control.Comparison {
 			if node == "node1" {
 				return c.other
-			} else if order.Extra > 0 {
+			} else if order.Extra > 0 && s.Memo.Processes(s.Fleet)[0].KeepPriority {
 				return c.later
 			}
 			return missing

@@ -95,6 +95,7 @@ func deployCommand(g *globals) *cobra.Command {
 		wanted admin.Program
 		dry    bool
 		key    keyFlag
+		files  envFiles
 	)
 	cmd := clientCommand(g, "deploy FLEET PROGRAM", "Make the next release from an executable, a Go package or a folder with a package.json", func(ctx context.Context, s session, args []string) error {
 		began := time.Now()
@@ -103,6 +104,9 @@ func deployCommand(g *globals) *cobra.Command {
 		if isNotFound(err) {
 			return fmt.Errorf("%w: `sluice apply` creates one from its fleet file", err)
 		} else if err != nil {
+			return err
+		}
+		if wanted.Alongside, err = files.read(s.cmd); err != nil {
 			return err
 		}
 		app, err := ship.ship(ctx, s, args[1])
@@ -125,6 +129,7 @@ func deployCommand(g *globals) *cobra.Command {
 		if wanted.AcceptReport != "" {
 			content = append(content, map[string]string{"report": wanted.AcceptReport})
 		}
+		content = append(content, s.keyContent(wanted.Alongside)...)
 		receipt, err := admin.Deploy.Call(ctx, s.Client, change.Keyed(string(key), content...))
 		if err != nil {
 			return err
@@ -140,6 +145,7 @@ func deployCommand(g *globals) *cobra.Command {
 	cmd.Flags().BoolVar(&wanted.Urgent, "urgent", false, "skip the stages, and only report differences; it is still rehearsed, watched at the canary and judged")
 	cmd.Flags().Var((*reportFlag)(&wanted.AcceptReport), "accept-report", "accept the differences that the report with this `id` showed, and no others")
 	key.add(cmd, "for the same commit")
+	files.addFlags(cmd)
 	ship.addFlags(cmd)
 	return w.addFlags(o.addForce(o.addFlags(cmd)), rolledOut)
 }

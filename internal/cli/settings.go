@@ -51,6 +51,7 @@ func envCommand(g *globals) *cobra.Command {
 			set, err := parseAssignments(args)
 			return fleet.Edit{Set: set}, err
 		}),
+		editCommand(g, envEndpoints, "import FLEET FILE", "Add or change the settings of a dotenv file, in one release", importing(fleet.SettingProblem)),
 		editCommand(g, envEndpoints, "unset FLEET NAME...", "Remove settings", unsetNames),
 	)
 }
@@ -59,6 +60,7 @@ func secretCommand(g *globals) *cobra.Command {
 	return commandGroup("secret", "Manage settings that are stored encrypted and never shown",
 		listCommand(g, "List the names of the secrets", func(s session, d admin.Description) error { return listNames(s, d.Secrets) }),
 		editCommand(g, secretEndpoints, "set FLEET NAME", "Add or change a secret, whose value is read from standard input", readSecret),
+		editCommand(g, secretEndpoints, "import FLEET FILE", "Add or change the secrets of a dotenv file, in one release", importing(secretProblem)),
 		editCommand(g, secretEndpoints, "unset FLEET NAME...", "Remove secrets", unsetNames),
 	)
 }

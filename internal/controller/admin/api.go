@@ -152,6 +152,7 @@ type Program struct {
 	Cause  string `json:"cause"`
 	// AcceptReport is the ID of a fleet.Report whose differences the release need not wait for.
 	AcceptReport string `json:"acceptReport,omitempty"`
+	fleet.Alongside
 	fleet.Options
 }
 

@@ -161,7 +161,8 @@ func (s *server) deploy(ctx context.Context, c Change[Program]) (Receipt, error)
 			return f, invalid("--replace-hosts needs two hosts that are not drained, and the cluster has %d", len(hosts))
 		}
 		return c.Release(f, func(f fleet.Fleet) (fleet.Fleet, error) {
-			return f.Deploy(c.With.Digest, clip(c.With.Cause), c.With.Options, s.now()).UploadedIn(c.Upload), nil
+			f, err := f.With(c.With.Alongside, s.vault)
+			return f.Deploy(c.With.Digest, clip(c.With.Cause), c.With.Options, s.now()).UploadedIn(c.Upload), err
 		})
 	})
 }
@@ -181,7 +182,8 @@ func (s *server) dryRun(ctx context.Context, c Change[Program]) (fleet.DryRun, e
 		return fleet.DryRun{}, err
 	}
 	next, err := c.Release(f, func(f fleet.Fleet) (fleet.Fleet, error) {
-		return f.Deploy(c.With.Digest, "", fleet.Options{Urgent: c.With.Urgent}, s.now()), nil
+		f, err := f.With(c.With.Alongside, s.vault)
+		return f.Deploy(c.With.Digest, "", fleet.Options{Urgent: c.With.Urgent}, s.now()), err
 	})
 	if err != nil {
 		return fleet.DryRun{}, err

@@ -50,6 +50,9 @@ func (c Change[T]) detail() string {
 		if with.AcceptReport != "" {
 			words = []string{fmt.Sprintf("--accept-report %.64s", with.AcceptReport)}
 		}
+		if names := with.Names(); len(names) > 0 {
+			words = append(append(words, "set"), names...)
+		}
 	case fleet.Token:
 		words = []string{with.Name}
 	case string:

@@ -60,6 +60,15 @@ type App struct {
 	//
 	// ReadOnly runs after Admit, and like it has no transaction. It is not asked about a WebSocket's handshake.
 	ReadOnly func(r *http.Request) bool
+	// Detached, if set, says which requests go to Serve in place of Handler. It runs after Admit and before ReadOnly, has no
+	// transaction, and is not asked about a WebSocket's handshake.
+	Detached func(r *http.Request) bool
+	// Serve answers those requests outside a transaction, while their cell serves others. Its answer streams: Flush sends what it has
+	// written, and a write waits while the client does not read. Like a task it has [Transact] and [Ask], and it has [Caller].
+	//
+	// It never runs twice for one request, nor in a rehearsal. Its context ends when its client leaves, when its cell is deleted,
+	// replaced or restored, or limits.grace after the cell has moved. From the move on, Transact fails with [ErrMoved].
+	Serve http.Handler
 	// Migrations are SQL scripts. Before a handler runs in a cell, the
 	// cell applies those that it lacks. It knows them only by their position, so
 	// never change or remove one that has been deployed: append another. One that
@@ -123,6 +132,9 @@ type App struct {
 // ErrReadOnly is the failure of a write in App.OnAsk, or in a request that App.ReadOnly has named.
 var ErrReadOnly = app.ErrReadOnly
 
+// ErrMoved is the failure of [Transact] once the cell has moved to another node, as in a rollout. The transaction has had no effect.
+var ErrMoved = app.ErrMoved
+
 // Main runs the app as a node of a fleet, and never returns. Call it from main.
 func Main(app App) {
 	if err := run(goapp.App(app)); err != nil {
@@ -145,8 +157,8 @@ func run(a goapp.App) error {
 // Cell returns the name of the cell for which a handler, a task or App.Admit runs.
 func Cell(ctx context.Context) string { return host(ctx).Cell() }
 
-// Caller returns the name that App.Admit gave the sender of a handler's request, or in
-// OnMessage and OnSignal of the socket's handshake. It is empty anywhere else.
+// Caller returns the name that App.Admit gave the sender of a handler's request, also in App.Serve and its
+// transactions, or in OnMessage and OnSignal of the socket's handshake. It is empty anywhere else.
 func Caller(ctx context.Context) string { return host(ctx).Caller() }
 
 // Rehearsing reports whether this run is a rehearsal, in which a release is tried on a copy of a cell. All that it

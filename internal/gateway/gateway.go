@@ -115,6 +115,7 @@ type Gateway struct {
 type tenant struct {
 	view      *routes.View
 	courier   *courier.Courier
+	claims    *rpc.Client
 	metrics   *fleetMetrics
 	backlogs  backlogs
 	audiences audiences
@@ -205,9 +206,10 @@ func (g *Gateway) tenantOf(view *routes.View) *tenant {
 			label = "*." + parent // Previews come and go, so they share their series.
 		}
 		metrics := g.metrics.of(label)
-		nodes := courier.New(view, g.cluster.Credentials(cluster.Nodes(fleet.ID)), metrics.retried)
+		credentials := g.cluster.Credentials(cluster.Nodes(fleet.ID))
+		nodes := courier.New(view, credentials, metrics.retried)
 		nodes.SetDoubt(g.doubt)
-		if t, found = g.tenants.LoadOrStore(view, &tenant{view: view, courier: nodes, metrics: metrics, backlogs: backlogs{byNode: map[string]backlog{}}}); !found {
+		if t, found = g.tenants.LoadOrStore(view, &tenant{view: view, courier: nodes, claims: rpc.NewClient(credentials), metrics: metrics, backlogs: backlogs{byNode: map[string]backlog{}}}); !found {
 			context.AfterFunc(view.Life(), func() { g.tenants.Delete(view) })
 		}
 	}

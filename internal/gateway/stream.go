@@ -125,16 +125,26 @@ func (s *stream) run(slot *quota.Share) {
 	}
 	// What the app sent before it failed is still the client's.
 	if s.flush() != nil || s.code != websocket.StatusNormalClosure {
-		if !s.r.ProtoAtLeast(1, 1) {
-			_ = connOf(s.r).Close() // This comes before TLS can say that all is well. It may be closed already.
-		}
-		panic(http.ErrAbortHandler)
+		s.abort()
 	}
-	s.resetOnClose(false)
-	s.deadline(s.reader.take(0, time.Now()))
+	s.endWhole()
 	if s.w.Header()[headerMarkedEnd] != nil {
 		_ = s.events.End() // A client that lacks it connects again.
 	}
+}
+
+// abort ends an answer so that it does not look whole.
+func (s *stream) abort() {
+	if !s.r.ProtoAtLeast(1, 1) {
+		_ = connOf(s.r).Close() // This comes before TLS can say that all is well. It may be closed already.
+	}
+	panic(http.ErrAbortHandler)
+}
+
+// endWhole prepares for an answer's proper end.
+func (s *stream) endWhole() {
+	s.resetOnClose(false)
+	s.deadline(s.reader.take(0, time.Now()))
 }
 
 func (s *stream) follow() {

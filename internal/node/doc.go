@@ -7,7 +7,7 @@
 //	runtimes       goapp  guest
 //	repairs        repair
 //	entry points   admission  rehearsal  comparison  operator  settle  backup  bulk  migrator
-//	sealed trials  sealed
+//	set apart      sealed  detached
 //	composition    request  features  restore
 //	features       sockets  mail  question  outflow  tasks  purging
 //	shared work *  timers  delivery  hold  answers  overwrite  upkeep  snapshot  command

@@ -12,6 +12,7 @@ import (
 	"sluice.dev/sluice/internal/node/bulk"
 	"sluice.dev/sluice/internal/node/comparison"
 	"sluice.dev/sluice/internal/node/delivery"
+	"sluice.dev/sluice/internal/node/detached"
 	"sluice.dev/sluice/internal/node/features"
 	"sluice.dev/sluice/internal/node/formfiles"
 	"sluice.dev/sluice/internal/node/hold"
@@ -61,6 +62,7 @@ type Node struct {
 	Outflow   *outflow.Sender
 	Inquirer  *mail.Inquirer
 	Tasks     *tasks.Runner
+	Detached  *detached.Server
 	Admission *admission.Server
 
 	Restorer *restore.Restorer
@@ -131,7 +133,8 @@ func New(runtime app.Runtime, e engine.Engine, config launch.Config) (*Node, err
 	n.Outflow = outflow.Start(k)
 	n.Inquirer = mail.NewInquirer(k)
 	n.Tasks = tasks.NewRunner(n.life, k, n.Features.Roster, n.Sender, sampler, n.Timers.FireOne)
-	n.Admission = &admission.Server{Kernel: k, Hubs: n.Features.Hubs, Sockets: n.Sockets, Mail: n.Mail, Questions: n.Questions, Tasks: n.Tasks, Sampler: sampler, OnRejected: onRejected}
+	n.Detached = detached.NewServer(k, n.Tasks)
+	n.Admission = &admission.Server{Kernel: k, Detached: n.Detached, Hubs: n.Features.Hubs, Sockets: n.Sockets, Mail: n.Mail, Questions: n.Questions, Tasks: n.Tasks, Sampler: sampler, OnRejected: onRejected}
 
 	n.Restorer = restore.NewRestorer(k, n.Copier, overwriter, n.Holds, n.Purger)
 	n.Settler = settle.NewSettler(k, n.Mail, n.Holds, n.Purger, n.Restorer.Pace)

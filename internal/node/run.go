@@ -165,6 +165,7 @@ func (n *Node) Mount(mux *http.ServeMux) {
 	// Safeguard: checking the epoch of any call.
 	mux.Handle("/", rpc.CheckLeader(n.checkEpoch, operations))
 	n.Rehearsal.Mount(mux)
+	n.Detached.Mount(mux)
 	n.Features.Overwriter.Shapes.Mount(mux)
 	n.mountHistory(mux)
 	registry := telemetry.NewRegistry()

@@ -1,4 +1,4 @@
-import type { Admission, Cell, Payload, Signals, TaskFunction } from "./cell.js";
+import type { Admission, Cell, Payload, Serving, Signals, TaskFunction } from "./cell.js";
 import type { SluiceError } from "./error.js";
 
 type Awaitable<T> = T | Promise<T>;
@@ -26,6 +26,14 @@ export interface App {
    * Such a request runs on a snapshot, beside its cell's writer and other reads, and fails if it writes.
    */
   readonly readOnly?: readonly string[] | ((request: Request) => Awaitable<boolean>);
+  /** Says which requests go to `serve` in place of `fetch`. It runs after `admit`, and is not asked about a WebSocket's handshake. */
+  detached?(request: Request): Awaitable<boolean>;
+  /**
+   * Answers those requests outside a transaction, while their cell serves others. The answer's body streams, as fast as its client reads.
+   * A cell's detached requests share a process. None runs twice, or in a rehearsal. One is aborted when its client leaves, when its cell
+   * is deleted, replaced or restored, or `limits.grace` after the cell has moved. From the move on, `task.transact` throws `moved`.
+   */
+  serve?(request: Request, task: Serving): Awaitable<Response>;
   /**
    * SQL scripts, which a cell knows by their position. Never change or remove one that has been deployed: append another.
    * One that does more than add must end with the line `-- migrate:down`, after which nothing runs.

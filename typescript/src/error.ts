@@ -9,6 +9,7 @@
  * - `no-on-ask`: the release of the cell that was asked has no `onAsk`.
  * - `feed-full`: the cell has too many entries that the feed's consumer has yet to take.
  * - `task-lost`: the task's process died, or its grace ran out. It may have done any part of its work.
+ * - `moved`: `transact` was not run, since its cell has moved to another node.
  * - `ended`: the handler has returned, or has been undone.
  * - `failed`: anything else. The message says what.
  */
@@ -23,6 +24,7 @@ export type ErrorCode =
   | "no-on-ask"
   | "feed-full"
   | "task-lost"
+  | "moved"
   | "ended"
   | "failed";
 

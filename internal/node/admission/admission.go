@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"sluice.dev/sluice/internal/engine"
+	"sluice.dev/sluice/internal/node/detached"
 	"sluice.dev/sluice/internal/node/kernel"
 	"sluice.dev/sluice/internal/node/mail"
 	"sluice.dev/sluice/internal/node/question"
@@ -35,6 +36,7 @@ type Server struct {
 	Sockets   *sockets.Server
 	Mail      *mail.Service
 	Tasks     *tasks.Runner
+	Detached  *detached.Server
 	Questions *question.Service
 	Sampler   kernel.Sampler
 	// StoreAway, unless nil, reports whether the store has long taken nothing. Users' new requests are then refused, and not left to wait.
@@ -179,6 +181,9 @@ func (s *Server) Serve(ctx context.Context, r *link.Request) (*link.Response, er
 				s.OnRejected(r, rejection.Status)
 			}
 			return rejection, nil
+		}
+		if q.IsDetached() {
+			return s.Detached.Offer(ctx, q)
 		}
 		work, commit, keyWasFree = q.Job(), q.Commit, q.KeyWasFree
 	}

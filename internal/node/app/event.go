@@ -35,6 +35,8 @@ const (
 	OnReadOnly // Request: OK says that the request only reads
 	OnSignal   // Name is the socket's, Data, Binary: OK says that the message is a signal
 	OnTask     // Closure, from Go or Start: Result
+	OnDetached // Request: OK says that the request goes to OnServe
+	OnServe    // Request, Answer, Life
 )
 
 // Event is what the app is called about. A Runtime must not change the bytes or the header, since the event may come again.
@@ -47,7 +49,7 @@ type Event struct {
 	Failure error
 	Closure Closure
 	Request Request
-	// Answer takes the answer to Request, and holds it until it is safe to send.
+	// Answer takes the answer to Request, and holds it until it is safe to send. That of OnServe streams, so a write or a flush can wait.
 	Answer http.ResponseWriter
 	// Reruns counts the times that the Runtime has returned ErrAgain for the event.
 	Reruns int
@@ -55,6 +57,8 @@ type Event struct {
 	Arrived time.Time
 	// Wanted, unless nil, ends when nobody waits for the answer to Request any more. A handler must go on all the same: see ErrUnwanted.
 	Wanted context.Context
+	// Life is the same for a cell's detached requests, and ends when the cell moves, or is deleted, replaced or restored.
+	Life context.Context
 }
 
 // Request is a client's.

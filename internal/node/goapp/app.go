@@ -21,6 +21,8 @@ type App struct {
 	Handler     http.Handler
 	Admit       func(w http.ResponseWriter, r *http.Request) (caller string, ok bool)
 	ReadOnly    func(r *http.Request) bool
+	Detached    func(r *http.Request) bool
+	Serve       http.Handler
 	Migrations  []string
 	Check       func(ctx context.Context) error
 	OnTimer     func(ctx context.Context, name string, payload []byte) error
@@ -43,8 +45,13 @@ func (a App) Validate() error {
 	if a.Handler == nil {
 		return errors.New("the app has no Handler")
 	}
-	if mux, _ := a.Handler.(*http.ServeMux); mux == http.DefaultServeMux {
-		return errors.New("the app's Handler is http.DefaultServeMux, where libraries publish the process's internals: use http.NewServeMux")
+	if (a.Detached == nil) != (a.Serve == nil) {
+		return errors.New("the app must have both Detached and Serve, or neither")
+	}
+	for name, handler := range map[string]http.Handler{"Handler": a.Handler, "Serve": a.Serve} {
+		if mux, _ := handler.(*http.ServeMux); mux == http.DefaultServeMux {
+			return fmt.Errorf("the app's %s is http.DefaultServeMux, where libraries publish the process's internals: use http.NewServeMux", name)
+		}
 	}
 	return nil
 }
@@ -55,6 +62,7 @@ func (a App) Manifest() app.Manifest {
 	for kind, has := range map[app.Kind]bool{
 		app.OnAdmit: a.Admit != nil, app.OnReadOnly: a.ReadOnly != nil, app.OnOrigin: a.AllowOrigin != nil, app.OnCheck: a.Check != nil,
 		app.OnTimer: a.OnTimer != nil, app.OnMail: a.OnMail != nil, app.OnResult: a.OnResult != nil, app.OnProgress: a.OnProgress != nil,
+		app.OnDetached: a.Detached != nil, app.OnServe: a.Serve != nil,
 		app.OnAsk: a.OnAsk != nil, app.OnRestore: a.OnRestore != nil,
 		app.OnMessage: a.OnMessage != nil, app.OnSignal: a.OnSignal != nil, app.OnDrain: a.OnDrain != nil, app.OnClose: a.OnClose != nil,
 	} {

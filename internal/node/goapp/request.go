@@ -11,11 +11,11 @@ import (
 	"sluice.dev/sluice/internal/node/app"
 )
 
-// serve calls the handler. Like net/http's server, it removes the temporary files of a multipart form afterwards.
-func (a *App) serve(w http.ResponseWriter, r *http.Request, host app.Host) {
+// serve calls a handler. Like net/http's server, it removes the temporary files of a multipart form afterwards.
+func serve(handler http.Handler, w http.ResponseWriter, r *http.Request, host app.Host) {
 	defer func() { host.SetDefaultRoute(r.Pattern) }()
 	defer removeUploads(r)
-	a.Handler.ServeHTTP(w, r)
+	handler.ServeHTTP(w, r)
 }
 
 // admit is serve for App.Admit.

@@ -27,7 +27,13 @@ func (a App) Run(ctx context.Context, e app.Event, host app.Host) (out app.Outco
 	data := bytes.Clone(e.Data) // The app may change it.
 	switch e.Kind {
 	case app.OnRequest:
-		a.serve(e.Answer, newRequest(ctx, &e.Request), host)
+		serve(a.Handler, e.Answer, newRequest(ctx, &e.Request), host)
+	case app.OnServe:
+		serve(a.Serve, e.Answer, newRequest(ctx, &e.Request), host)
+	case app.OnDetached:
+		r := newRequest(ctx, &e.Request)
+		defer removeUploads(r)
+		out.OK = a.Detached(r)
 	case app.OnAdmit:
 		out.Caller, out.OK = a.admit(e.Answer, newRequest(ctx, &e.Request))
 	case app.OnReadOnly:

@@ -3,7 +3,6 @@ package guest_test
 import (
 	"context"
 	"fmt"
-	"net/http"
 	"strings"
 	"testing"
 
@@ -13,19 +12,25 @@ import (
 )
 
 const endlessAnswer = `if (path === "slow") { console.log("begun"); await new Promise((resolve) => setTimeout(resolve, 1500)); put(); return new Response(new Blob(["a"])); }
+	if (path === "download") {
+		const server = (await import("node:http")).createServer((_, answer) => answer.write("a")).listen(0, "127.0.0.1");
+		await new Promise((resolve) => server.on("listening", resolve));
+		const { body } = await fetch("http://127.0.0.1:" + server.address().port);
+		put();
+		console.log("begun");
+		return new Response(body);
+	}
 	if (path !== "rows") {
 		put();
 		const start = (stream) => { stream.enqueue(Buffer.from("a")); if (path === "short") stream.close(); console.log("begun"); };
 		const body = new ReadableStream({ start, cancel() { console.log("cancelled"); } });
-		return new Response(body, { headers: { "Content-Type": "text/event-stream" } });
+		return new Response(body);
 	}`
 
-func TestAGetOfEventsThatDoNotEndFailsWithTheRemedy(t *testing.T) {
+func TestAHandlerThatStreamsFailsWithTheRemedy(t *testing.T) {
 	withFetch(t, endlessAnswer, func(_ *testing.T, r *rig) {
 		for path, want := range map[string]string{"short": "200 a", "endless": "500 the handler panicked"} {
-			get := r.call("a", path, "")
-			get.Method = http.MethodGet
-			r.Expect(get, want)
+			r.Expect(r.call("a", path, ""), want)
 		}
 		r.awaitOutput("cancelled")
 		r.Expect(r.call("a", "rows", ""), "200 1")
@@ -33,14 +38,14 @@ func TestAGetOfEventsThatDoNotEndFailsWithTheRemedy(t *testing.T) {
 		for _, series := range r.Series() {
 			said += fmt.Sprint(series.Examples)
 		}
-		if !strings.Contains(said, "cell.stream()") {
+		if !strings.Contains(said, "serve()") {
 			r.T.Errorf("the evidence lacks the remedy: %s", said)
 		}
 	})
 }
 
 func TestOnlyAnAnswersBodyEndsWhenItsClientLeaves(t *testing.T) {
-	for path, want := range map[string][2]string{"endless": {"refused: the client has left", "200 0"}, "slow": {"", "200 1"}} {
+	for path, want := range map[string][2]string{"download": {"refused: the client has left", "200 0"}, "slow": {"", "200 1"}} {
 		t.Run(path, func(t *testing.T) {
 			withFetch(t, endlessAnswer, func(t *testing.T, r *rig) {
 				ctx, leave := context.WithCancel(t.Context())

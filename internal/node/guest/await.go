@@ -30,7 +30,7 @@ func (transaction) Name() string { return "transact" }
 type awaits struct {
 	underWay sync.WaitGroup
 	bytes    atomic.Int64
-	// lastPart is closed once the node has taken the last part of the task's progress.
+	// lastPart is closed once the node has taken the last part of a task's progress, or of a detached request's answer.
 	lastPart chan struct{}
 	// asking is the context of the event's questions, once it has had one.
 	asking        context.Context
@@ -58,10 +58,16 @@ func (e *event) takeAwait(f *wire.Frame) error {
 	var effect app.Effect
 	ctx := e.ctx
 	var earlier chan struct{}
-	taken := make(chan struct{})
+	taken, do := make(chan struct{}), e.host.Do
 	switch f.Text() {
 	case "progress":
 		effect = app.Effect{Op: app.Progress, Data: f.Bytes()}
+		earlier, a.lastPart = a.lastPart, taken
+	case "write":
+		if e.writeHead(); e.Kind != app.OnServe || !e.answering {
+			return wire.ErrMalformed
+		}
+		effect, do = app.Effect{Data: f.Bytes()}, e.writePart
 		earlier, a.lastPart = a.lastPart, taken
 	case "ask":
 		effect = app.Effect{Op: app.Ask, Name: f.Text(), Data: f.Bytes()}
@@ -87,7 +93,7 @@ func (e *event) takeAwait(f *wire.Frame) error {
 		if earlier != nil {
 			<-earlier
 		}
-		learnt, err := e.host.Do(ctx, effect)
+		learnt, err := do(ctx, effect)
 		if effect.Op == app.Ask && ctx.Err() != nil {
 			err = errEnded
 		}

@@ -12,6 +12,7 @@ import (
 	"sluice.dev/sluice/internal/node/guest/wire"
 	"sluice.dev/sluice/internal/node/sealed"
 	"sluice.dev/sluice/internal/protocol/compare"
+	"sluice.dev/sluice/internal/protocol/link"
 )
 
 // kindNames are the protocol's.
@@ -20,6 +21,7 @@ var kindNames = map[app.Kind]string{
 	app.OnTimer: "timer", app.OnMail: "mail", app.OnAsk: "ask", app.OnResult: "result", app.OnProgress: "progress",
 	app.OnMessage: "message", app.OnSignal: "signal", app.OnDrain: "drain", app.OnClose: "close",
 	app.OnTask: "task", app.OnTransact: "transact", app.OnRestore: "restore",
+	app.OnDetached: "detached", app.OnServe: "serve",
 }
 
 // shutdownKind is that of the only event that has no host.
@@ -72,13 +74,17 @@ func newEvent(ctx context.Context, kind string, given app.Event, host app.Host) 
 }
 
 // isMovable reports whether the event can begin again in another guest.
-func (e *event) isMovable() bool { return e.only == nil && e.Kind != app.OnTask }
+func (e *event) isMovable() bool {
+	return e.only == nil && e.Kind != app.OnTask && e.Kind != app.OnServe
+}
 
 // mayGoTo reports whether a guest that is free may have the event. It needs Runtime.mu.
 func (e *event) mayGoTo(g *guest) bool {
 	switch {
 	case e.only != nil:
 		return g == e.only
+	case g.lane.residenceOf(e) != nil:
+		return g == g.lane.residenceOf(e)
 	case e.home != nil && !e.home.ended && !e.home.retired && e.waited < homePatience:
 		return g == e.home
 	}
@@ -199,7 +205,9 @@ func (e *event) takeDone(f *wire.Frame) error {
 		return err
 	}
 	e.answered = &outcome
-	if e.writeHead(); e.Answer != nil && len(outcome.Result) > 0 {
+	if e.writeHead(); e.Kind == app.OnServe && len(outcome.Result) > 0 && (e.awaits.lastPart != nil || len(outcome.Result) > link.PartBytes) {
+		return wire.ErrMalformed // Its write could wait for the client.
+	} else if e.Answer != nil && len(outcome.Result) > 0 {
 		_ = e.writeBody(outcome.Result) // The node knows why an answer cannot be sent.
 	}
 	e.conclude(outcome, nil)
@@ -245,6 +253,8 @@ func (e *event) serve(f *wire.Frame) []byte {
 		err = e.doEffect(f, w)
 	case f.Type == wire.Memo:
 		err = e.doMemo(f, w)
+	case f.Type == wire.Body && e.Kind == app.OnServe:
+		err = wire.ErrMalformed
 	case f.Type == wire.Body:
 		err = e.takeBody(f)
 	}

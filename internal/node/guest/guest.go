@@ -41,6 +41,8 @@ type guest struct {
 	entered uint32
 	// calling is the event whose call is being served.
 	calling *event
+	// residents counts the cells whose residence it is.
+	residents int
 	// lastMemo is the number of the last value that the guest has been given to keep.
 	lastMemo int64
 	// recent has the last events, by their numbers, for code that outlives its event.
@@ -114,6 +116,7 @@ func (g *guest) place(e *event) {
 	g.retired = g.retired || g.sent >= lastEvent
 	e.guest, e.id, e.began = g, g.sent, time.Now()
 	g.events[e.id] = e
+	g.lane.reside(g, e)
 	e.placed <- g
 }
 

@@ -1,6 +1,7 @@
 package guest
 
 import (
+	"context"
 	"slices"
 	"sort"
 	"time"
@@ -15,6 +16,8 @@ type lane struct {
 	waiting []*event
 	// bags has the one that each cell used last, if a guest of the lane has that.
 	bags map[string]*bag
+	// residences has the guest of each app.Event.Life that has had a detached request.
+	residences map[context.Context]*guest
 	// least is how many guests are kept, besides those that are stalled or retired.
 	least int
 
@@ -65,7 +68,7 @@ func (l *lane) dispatch() {
 
 // isWanted reports whether an event waits that any guest could take.
 func (l *lane) isWanted() bool {
-	return slices.ContainsFunc(l.waiting, func(e *event) bool { return e.only == nil })
+	return slices.ContainsFunc(l.waiting, func(e *event) bool { return e.only == nil && l.residenceOf(e) == nil })
 }
 
 // remove takes out a guest that has ended, and the events that can run nowhere else.

@@ -101,7 +101,7 @@ func (g *guest) greet(f *wire.Frame) error {
 // adopt takes the first guest's manifest as the app's. It needs mu.
 func (r *Runtime) adopt(manifest app.Manifest) {
 	r.manifest = manifest
-	if r.config.Spares && manifest.Has(app.OnTask) {
+	if r.config.Spares && manifest.Has(app.OnTask|app.OnServe) {
 		r.tasks.least = 1
 	}
 	close(r.loaded)

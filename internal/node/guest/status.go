@@ -31,6 +31,7 @@ var codes = []struct {
 	{app.ErrNoOnAsk, "no-on-ask"},
 	{app.ErrFeedFull, "feed-full"},
 	{app.ErrTaskLost, "task-lost"},
+	{app.ErrMoved, "moved"},
 	{sqlite3.CONSTRAINT, "constraint"},
 }
 

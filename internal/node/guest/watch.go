@@ -122,7 +122,7 @@ func (g *guest) sight() sighting {
 		}
 		g.threadCPU = max(cpu, g.threadCPU, 1)
 	}
-	if len(g.events) > 0 || g.usedFor != g.sent {
+	if len(g.events) > 0 || g.usedFor != g.sent || g.residents > 0 {
 		g.used, g.usedFor = time.Now(), g.sent
 	}
 	if !g.ready {

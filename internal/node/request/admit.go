@@ -31,7 +31,7 @@ type admitted struct {
 // Admit asks the app who sent the request, and whether it only reads. It neither waits for the cell nor reads it. It returns
 // the rejection, or nil if the request may go on.
 func (q *Attempt) Admit(ctx context.Context, k *kernel.Live, arrived time.Time) (*link.Response, error) {
-	if !k.App.Has(app.OnAdmit) && !q.mayBeReadOnly() {
+	if !k.App.Has(app.OnAdmit) && !q.mayBeReadOnly() && !q.mayBeDetached() {
 		return nil, nil
 	}
 	a, err := q.judge(ctx, k, arrived)

@@ -11,20 +11,24 @@ import (
 	"sluice.dev/sluice/internal/node/sched"
 )
 
-// access is what App.ReadOnly has said of a request.
+// access is what App.Detached and App.ReadOnly have said of a request.
 type access uint8
 
 const (
 	unasked access = iota
 	mayWrite
 	onlyReads
+	isDetached
 )
 
 // mayBeReadOnly is false for a WebSocket's handshake, which is a GET but saves its socket.
 func (q *Attempt) mayBeReadOnly() bool { return q.program.App.Has(app.OnReadOnly) && q.Socket.Op == 0 }
 
-// askAccess runs App.ReadOnly.
+// askAccess runs App.Detached and App.ReadOnly.
 func (q *Attempt) askAccess(ctx context.Context, c *kernel.Call) (access, error) {
+	if detached, err := q.askDetached(ctx, c); detached || err != nil {
+		return isDetached, err
+	}
 	if !q.mayBeReadOnly() {
 		return mayWrite, nil
 	}
@@ -45,6 +49,9 @@ func (q *Attempt) restrict(ctx context.Context, c *kernel.Call) (err error) {
 	// Safeguard: a rehearsal asks App.ReadOnly.
 	if said == unasked {
 		said, err = q.askAccess(ctx, c)
+	}
+	if said == isDetached && err == nil { // Only a trial gets here.
+		return kernel.VoidError{Cause: ErrDetached}
 	}
 	if said == onlyReads {
 		c.ForbidWrites()

@@ -134,4 +134,4 @@ func (w *recorder) trailers() (found []field) {
 	return found
 }
 
-var errCannotFlush = fmt.Errorf("%w: nothing leaves a handler before it has returned and is saved; to stream, use sluice.Stream", http.ErrNotSupported)
+var errCannotFlush = fmt.Errorf("%w: nothing leaves a handler before it has returned and is saved; to stream, name the request in App.Detached, or use sluice.Stream", http.ErrNotSupported)

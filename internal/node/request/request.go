@@ -42,6 +42,7 @@ type Attempt struct {
 	program *kernel.Program
 	held    *sched.Reservation
 	admitted
+	beginning
 	key key
 	// keyWasFree says that a transaction has found the request to be no repeat.
 	keyWasFree atomic.Bool

@@ -6,6 +6,7 @@ import (
 	"sync"
 	"time"
 
+	"sluice.dev/sluice/internal/node/app"
 	"sluice.dev/sluice/internal/node/celldb/timerdb"
 	"sluice.dev/sluice/internal/node/kernel"
 	"sluice.dev/sluice/internal/node/sched"
@@ -119,6 +120,8 @@ func (r *running) outlived(in *kernel.Call) error {
 			return errUnwanted
 		}
 		return err
+	case r.hasMoved(): // And come back.
+		return app.ErrMoved
 	case r.life != nil:
 		return context.Cause(r.life)
 	}

@@ -5,12 +5,14 @@ import (
 	"errors"
 	"runtime/pprof"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"sluice.dev/sluice/internal/engine"
 	"sluice.dev/sluice/internal/node/app"
 	"sluice.dev/sluice/internal/node/delivery"
 	"sluice.dev/sluice/internal/node/kernel"
+	"sluice.dev/sluice/internal/node/overwrite"
 )
 
 // Runner runs the tasks of a node's cells, and takes in the news of those that run elsewhere.
@@ -47,9 +49,11 @@ type wanted struct {
 // running is the state of a task's own call.
 type running struct {
 	runner *Runner
-	// started is set in a task from sluice.Start, and life in one from sluice.Go.
+	// started is set in a task from sluice.Start, and life in one from sluice.Go or in a detached request.
 	started *started
 	life    context.Context
+	// deletes says that one of the task's transactions has asked to delete the cell.
+	deletes atomic.Bool
 }
 
 // Go implements sluice.Go.
@@ -147,6 +151,8 @@ func Transact(ctx context.Context, c *kernel.Call, f app.Closure) error {
 				return nil, err
 			}
 			in.View.CausedBy(c.View.Onward())
+			in.Caller = c.Caller
+			defer func() { task.deletes.CompareAndSwap(false, overwrite.IsDeleting(in)) }()
 			return nil, in.RunApp(kernel.Event{Kind: "Transact"}, func(ctx context.Context) error {
 				return in.Notify(ctx, app.Event{Kind: app.OnTransact, Closure: f})
 			})
@@ -154,7 +160,7 @@ func Transact(ctx context.Context, c *kernel.Call, f app.Closure) error {
 		Undone: func(_ *kernel.Call, _, failure error) (error, error) { return failure, nil },
 	})
 	if err != nil {
-		return err
+		return task.explain(err)
 	}
 	// The app's error may tell what it read, so it too waits for the proof.
 	err = kernel.Prove(ctx, proof)

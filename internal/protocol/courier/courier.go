@@ -84,7 +84,12 @@ type Patience struct {
 	Losses int
 	// Insist retries after a refusal too.
 	Insist bool
+	// Claim, unless nil, takes the tickets of detached requests.
+	Claim Claim
 }
+
+// Claim has a node begin a detached request. It returns nil if the node has, and otherwise what became of that.
+type Claim func(ctx context.Context, addr, ticket string) *link.Response
 
 // tally is what has become of a request's attempts so far.
 type tally struct {
@@ -146,8 +151,13 @@ var systemClock = clock.System()
 
 // Ask delivers a request that its ID keeps from being applied twice.
 func (c *Courier) Ask(ctx context.Context, request *link.Request, reserve link.Reserve) *link.Response {
+	return c.AskOrClaim(ctx, request, reserve, nil)
+}
+
+// AskOrClaim is Ask for a request that may be detached. Once a claim may have begun that, it makes no other attempt.
+func (c *Courier) AskOrClaim(ctx context.Context, request *link.Request, reserve link.Reserve, claim Claim) *link.Response {
 	handler := time.Duration(c.view.Fleet().Limits.HandlerMillis) * time.Millisecond
-	p := Patience{Hold: HoldTime, Stretched: longestHold, Total: link.RetryWindow + handler, Window: link.RetryWindow, Clock: systemClock, Dated: true, Losses: MaxLosses}
+	p := Patience{Hold: HoldTime, Stretched: longestHold, Total: link.RetryWindow + handler, Window: link.RetryWindow, Clock: systemClock, Dated: true, Losses: MaxLosses, Claim: claim}
 	return c.Deliver(ctx, request, p, reserve)
 }
 
@@ -177,6 +187,13 @@ func (c *Courier) Deliver(ctx context.Context, request *link.Request, p Patience
 			request.Node, request.Retried = hint.Node.Name, so.unknown
 			request.Held = !p.Insist && time.Since(d.began) >= heldAfter // One that insists may have been refused.
 			reply, rerouted := d.attemptInTerm(ctx, hint)
+			if ticket := reply.Header[link.TicketHeader]; len(ticket) > 0 && p.Claim != nil {
+				if refusal := p.Claim(ctx, hint.Node.Addr, ticket[0]); refusal != nil && refusal.Outcome == link.Unknown {
+					return refusal
+				} else if refusal != nil {
+					reply = refusal
+				}
+			}
 			if reply.Outcome == link.Answered {
 				return reply
 			}

@@ -1,6 +1,7 @@
 // Which function of the app each kind of event goes to.
 import type { App, Cell, Payload, RestoreCause } from "../index.js";
 import { CellContext, SignalContext, type Occasion } from "./contexts.js";
+import { isDetached, serveDetached } from "./detached.js";
 import { admitRequest, isReadOnly, serveRequest } from "./http.js";
 import { errorOf, readStatus, Run, type Status } from "./run.js";
 import { runTask, runTransaction } from "./tasks.js";
@@ -61,6 +62,8 @@ const kinds = new Map<string, [member: keyof App, handler: Handler]>([
   ["request", ["fetch", serveRequest]],
   ["admit", ["admit", admitRequest]],
   ["read-only", ["readOnly", isReadOnly]],
+  ["detached", ["detached", isDetached]],
+  ["serve", ["serve", serveDetached]],
   ["origin", ["allowOrigin", allowOrigin]],
   ["check", ["check", inCell((app, _, cell) => app.check?.(cell))]],
   ["timer", ["onTimer", inCell((app, { name, data }, cell) => app.onTimer?.(name, data, cell))]],

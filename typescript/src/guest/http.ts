@@ -1,6 +1,7 @@
 import { CellContext, RunContext, type Occasion } from "./contexts.js";
 import type { Outcome } from "./events.js";
-import { requestOf, textOf } from "./light.js";
+import { isFetched } from "./fetched.js";
+import { abortableRequestOf, requestOf, textOf } from "./light.js";
 import { locationFields } from "./location.js";
 import type { Run } from "./run.js";
 import { Type, typeName, type Reader } from "./wire.js";
@@ -8,11 +9,16 @@ import { Type, typeName, type Reader } from "./wire.js";
 /** An answer's body goes to the node in parts of this size, so that the node can stop it at its limit. */
 const partBytes = 256 << 10;
 
-/** A GET of events is meant to stay open, and would hold its cell for good. */
-const eventsMillis = 1000;
+/** A body that has not ended after so many ticks was meant to stream. They are counted, so that a pause of the process is only one. */
+const streamTicks = 10;
+const tickMillis = 100;
+
+const cannotStream =
+  "a handler's answer is sent only when it is whole, and this one's body has not ended within a second: " +
+  "to stream it, name the request in detached() and answer it in serve(), or else use cell.stream()";
 
 /** Returns the request and its client's address, or else the answer to one that the Fetch standard cannot express. */
-function readRequest(frame: Reader): [Request | Response, string] {
+export function readRequest(frame: Reader, signal?: AbortSignal): [Request | Response, string] {
   const method = frame.text();
   const origin = (frame.flag() ? "https://" : "http://") + (frame.text() || "localhost");
   const url = origin + frame.text();
@@ -24,13 +30,13 @@ function readRequest(frame: Reader): [Request | Response, string] {
   const bytes = frame.bytes();
   const body = bytes.length === 0 || method === "GET" || method === "HEAD" ? null : bytes;
   try {
-    return [requestOf(url, method, headers, body), remoteAddress];
+    return [signal ? abortableRequestOf(url, method, headers, body, signal) : requestOf(url, method, headers, body), remoteAddress];
   } catch {
     return [new Response("the request has a method, a host or a header that the app cannot be given\n", { status: 400 }), remoteAddress];
   }
 }
 
-function sendHead({ run, cell }: Occasion, url: string, status: number, headers: Headers): void {
+export function sendHead({ run, cell }: Occasion, url: string, status: number, headers: Headers): void {
   const fields = [...headers].flatMap((field) => (field[0] === "location" ? locationFields(field[1], url, cell) : [field]));
   const frame = run.frame(Type.head).uint(status);
   frame.uint(2 * fields.length);
@@ -50,28 +56,26 @@ function sendAnswer(occasion: Occasion, request: Request | Response, answer: Res
   if (text !== undefined && text.length < partBytes) {
     return { data: text, status: answer.status };
   }
-  const isSubscription =
-    request instanceof Request && request.method === "GET" && /^text\/event-stream/i.test(answer.headers.get("content-type") ?? "");
-  return isSubscription ? sendEvents(occasion.run, answer) : sendBody(occasion.run, answer);
+  const isDownload = isFetched(answer) && !/^text\/event-stream/i.test(answer.headers.get("content-type") ?? "");
+  return isDownload ? sendBody(occasion.run, answer) : sendUnlessItStreams(occasion.run, answer);
 }
 
-async function sendEvents(run: Run, answer: Response): Promise<Outcome> {
-  const timer = setTimeout(() => {
-    run.fail(
-      new Error(
-        "an answer is sent only when it is whole, and this one's events have not ended: open a stream with cell.stream(), and cell.send() them",
-      ),
-    );
-  }, eventsMillis);
+async function sendUnlessItStreams(run: Run, answer: Response): Promise<Outcome> {
+  let ticks = 0;
+  const timer = setInterval(() => {
+    if (++ticks === streamTicks) {
+      run.fail(new Error(cannotStream));
+    }
+  }, tickMillis);
   try {
     return await sendBody(run, answer);
   } finally {
-    clearTimeout(timer);
+    clearInterval(timer);
   }
 }
 
 /** Yields the pieces of an answer's body. The app's stream is cancelled if the run ends first, so that it stops what feeds it. */
-async function* piecesOf(run: Run, { body }: Response): AsyncGenerator {
+export async function* piecesOf(run: Run, { body }: Response): AsyncGenerator<Uint8Array> {
   const reader = body?.getReader();
   if (!reader) {
     return;
@@ -80,7 +84,11 @@ async function* piecesOf(run: Run, { body }: Response): AsyncGenerator {
   run.onBreak = cancel;
   try {
     for (let read = await reader.read(); !read.done; read = await reader.read()) {
-      yield read.value;
+      const piece: unknown = read.value;
+      if (!(piece instanceof Uint8Array)) {
+        throw new TypeError(`an answer's stream must give Uint8Arrays, and gave ${typeName(piece)}`);
+      }
+      yield piece;
     }
   } finally {
     cancel();
@@ -91,9 +99,6 @@ async function sendBody(run: Run, answer: Response): Promise<Outcome> {
   let pieces: Uint8Array[] = [];
   let size = 0;
   for await (const piece of piecesOf(run, answer)) {
-    if (!(piece instanceof Uint8Array)) {
-      throw new TypeError(`an answer's stream must give Uint8Arrays, and gave ${typeName(piece)}`);
-    }
     pieces.push(piece);
     size += piece.length;
     if (size >= partBytes || run.isOver) {

@@ -144,6 +144,11 @@ export function requestOf(url: string, method: string, headers: [string, string]
   return new LightRequest(new URL(url).href, method, headers, body) as unknown as Request;
 }
 
+/** Is `requestOf` for a request with a signal. Node.js stops passing an abort on once the request is garbage, so the app gets the signal itself. */
+export function abortableRequestOf(url: string, method: string, headers: [string, string][], body: Uint8Array | null, signal: AbortSignal): Request {
+  return Object.defineProperty(new RealRequest(url, { method, headers, body, signal }), "signal", { value: signal });
+}
+
 /** Returns an answer's body, if that is at hand without a stream. */
 export function textOf(answer: Response): string | undefined {
   return LightResponse.textOf(answer);

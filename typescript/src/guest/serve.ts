@@ -6,7 +6,7 @@ import { listen, queue } from "./channel.js";
 import { labelConsole } from "./console.js";
 import { disownSharedConnections } from "./connections.js";
 import { handle, kindsOf } from "./events.js";
-import { describeDecodedBodies } from "./fetched.js";
+import { describeDecodedBodies, markFetchedBodies } from "./fetched.js";
 import { shieldImmediates } from "./interrupts.js";
 import { allowLag, setLag } from "./lag.js";
 import { admitStandIns } from "./light.js";
@@ -28,6 +28,7 @@ export function serve(load: () => Promise<{ default?: unknown }>): void {
   unpoolBuffers();
   admitStandIns();
   describeDecodedBodies();
+  markFetchedBodies();
   if (process.env.SLUICE_GUEST_TUNNEL) {
     connectThroughNode();
   }
@@ -66,6 +67,9 @@ function appIn(module: { default?: unknown }): App {
   }
   if (app.readOnly !== undefined && typeof app.readOnly !== "function" && !Array.isArray(app.readOnly)) {
     throw new TypeError("the app's readOnly must be an array of methods, or a function");
+  }
+  if (typeof app.detached !== typeof app.serve || !["function", "undefined"].includes(typeof app.serve)) {
+    throw new TypeError("the app must have both of the functions detached and serve, or neither");
   }
   return app as App;
 }

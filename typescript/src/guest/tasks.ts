@@ -8,13 +8,13 @@ import { errorOf, type Run } from "./run.js";
 import type { Reader } from "./wire.js";
 
 /** An interrupt drops all the promises' callbacks that are due. So each task goes on in a turn of its own, when no other's are. */
-const ownTurn = <T>(value: T): Promise<T> => setImmediate(value);
+export const ownTurn = <T>(value: T): Promise<T> => setImmediate(value);
 
-class TaskContext extends RunContext implements Task {
+export class TaskContext extends RunContext implements Task {
   readonly #run: Run;
 
-  constructor(occasion: Occasion) {
-    super(occasion);
+  constructor(occasion: Occasion, remoteAddress = "") {
+    super(occasion, remoteAddress);
     this.#run = occasion.run;
   }
 

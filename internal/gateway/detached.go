@@ -1,0 +1,80 @@
+package gateway
+
+import (
+	"context"
+	"errors"
+	"io"
+	"net/http"
+
+	"sluice.dev/sluice/internal/base/quota"
+	"sluice.dev/sluice/internal/protocol/link"
+)
+
+// detached is a request that its node may turn out to serve outside a transaction.
+type detached struct {
+	tenant *tenant
+	// claimed says that the node may have begun it, and from is nil unless the node has.
+	claimed bool
+	from    *link.Claimed
+	// streams says that its answer's body follows in parts.
+	streams bool
+}
+
+// claim is a courier.Claim.
+func (d *detached) claim(ctx context.Context, addr, ticket string) (refusal *link.Response) {
+	d.claimed = true
+	d.from, refusal = link.Claim(ctx, d.tenant.claims, addr, ticket)
+	return refusal
+}
+
+// response waits for the answer, or for its head if it streams.
+func (d *detached) response() *link.Response {
+	response := d.from.Response()
+	d.streams = response.Header[link.StreamHeader] != nil && response.Status >= http.StatusOK && response.Status <= 999
+	if !d.streams {
+		go d.from.Finish()
+	}
+	return response
+}
+
+// relay sends an answer as its node yields it. It reads no more while the client does not, and aborts an answer that is not whole.
+func (d *detached) relay(w http.ResponseWriter, r *http.Request, l line, response *link.Response) {
+	defer d.from.Close()
+	s := &stream{line: l, w: w, r: r}
+	if r.ProtoMajor == 2 {
+		s.out = &connOf(r).out
+	}
+	d.tenant.metrics.answered(response.Status)
+	header := w.Header()
+	copyAnswer(header, response.Header, d.tenant.view.Fleet().Preview)
+	shareAcrossOrigins(header, r)
+	if header["Content-Type"] == nil {
+		header["Content-Type"] = nil // The node has guessed one if it could.
+	}
+	header.Del("Connection") // As in beginStream.
+	w.WriteHeader(response.Status)
+	if r.Method == http.MethodHead {
+		return
+	}
+	s.resetOnClose(true)
+	err := s.flush()
+	for err == nil {
+		var part []byte
+		if part, err = d.from.Part(); errors.Is(err, io.EOF) {
+			d.from.Finish()
+			s.endWhole()
+			return
+		} else if err == nil {
+			err = errors.Join(s.write(link.Message{Data: part}), s.flush())
+		}
+	}
+	s.abort()
+}
+
+// rest returns what sends the rest of an answer that streams.
+func (d *detached) rest(w http.ResponseWriter, r *http.Request, l line, response *link.Response) func(*quota.Share) {
+	return func(slot *quota.Share) {
+		slot.Reassign(l.who) // It stays, so it must not use up its cell's share of requests.
+		d.relay(w, r, l, response)
+	}
+}

@@ -1,0 +1,6 @@
+package app
+
+import "errors"
+
+// ErrMoved is sluice.ErrMoved.
+var ErrMoved = errors.New("the cell has moved to another node, so this transaction was not run: save what must outlast a deploy in a run")

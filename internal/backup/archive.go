@@ -87,13 +87,14 @@ type entry struct {
 	Chunks []chunk     `json:"chunks"`
 	// Commit is as in cellops.Parcel.
 	Commit uint64 `json:"commit,omitempty"`
-	// So are Stamped, Waiting and HasEntries.
+	// So are Stamped, Waiting, HasEntries and Fence.
 	Stamped    int64  `json:"stamped,omitempty"`
 	Waiting    string `json:"waiting,omitempty"`
 	HasEntries bool   `json:"hasEntries,omitempty"`
+	Fence      string `json:"fence,omitempty"`
 }
 
-func (e entry) isDeleted() bool { return len(e.Waiting) > 0 }
+func (e entry) isDeleted() bool { return e.Waiting != "" || e.Fence != "" }
 
 // chunk says where a piece of a cell is.
 type chunk struct {

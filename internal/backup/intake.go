@@ -56,7 +56,7 @@ func (in *intake) readAll(ctx context.Context, parcels io.Reader) error {
 }
 
 func (in *intake) take(ctx context.Context, p cellops.Parcel, next func() (cellops.Chunk, error)) error {
-	e, earlier := entry{p.Cell, p.Print, p.Bytes, make([]chunk, p.Chunks()), p.Commit, p.Stamped, p.Waiting, p.HasEntries}, in.kept[p.Cell].Chunks
+	e, earlier := entry{p.Cell, p.Print, p.Bytes, make([]chunk, p.Chunks()), p.Commit, p.Stamped, p.Waiting, p.HasEntries, p.Fence}, in.kept[p.Cell].Chunks
 	for i := range e.Chunks {
 		piece, err := next()
 		if err != nil {

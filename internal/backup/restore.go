@@ -97,7 +97,7 @@ func (a Archive) Objection(ctx context.Context, b Backup, had migration.Ledger) 
 func (a Archive) HasWaitingEntries(ctx context.Context, b Backup) (bool, error) {
 	var found atomic.Bool
 	err := a.eachIndex(ctx, b, func(float64) {}, func(_ context.Context, _ keyspace.Range, entries []entry) error {
-		if slices.ContainsFunc(entries, func(e entry) bool { return e.HasEntries || e.isDeleted() }) {
+		if slices.ContainsFunc(entries, func(e entry) bool { return e.HasEntries || e.Waiting != "" }) {
 			found.Store(true)
 		}
 		return nil
@@ -218,7 +218,7 @@ func (r restorer) stream(ctx context.Context, entries []entry, w io.Writer) erro
 	buffered := bufio.NewWriterSize(w, cellops.ChunkBytes)
 	out := cellops.NewParcelWriter(buffered)
 	for _, e := range entries {
-		if err := out.Parcel(cellops.Parcel{Cell: e.Cell, Bytes: e.Bytes, Commit: e.Commit, Stamped: e.Stamped, Waiting: e.Waiting}); err != nil {
+		if err := out.Parcel(cellops.Parcel{Cell: e.Cell, Bytes: e.Bytes, Commit: e.Commit, Stamped: e.Stamped, Waiting: e.Waiting, Fence: e.Fence}); err != nil {
 			return err
 		}
 		for _, piece := range e.Chunks {

@@ -110,8 +110,7 @@ func (r rangeReader) send(ctx context.Context, image engine.Image, q cellops.Ran
 		if !q.KnowsWaiting {
 			return nil
 		}
-		parcel = cellops.Parcel{Cell: image.Info.Name}
-		if parcel.Waiting, err = r.leftBy(ctx, image); len(parcel.Waiting) == 0 && err == nil {
+		if parcel, err = r.leftBy(ctx, image); !parcel.IsDeleted() && err == nil {
 			return nil
 		}
 	}
@@ -237,7 +236,7 @@ func (b *Server) spoolParcel(ctx context.Context, p cellops.Parcel, next func() 
 // PutBack makes a cell what it once was, mail included. It is migrated at its next request, as it would have been then.
 // It waits while the node is overloaded, since a refusal would have the whole stream sent again.
 func (b *Server) PutBack(ctx context.Context, p cellops.Parcel, file celldb.Spool, terms cellops.WriteTerms) error {
-	if len(p.Waiting) > 0 {
+	if p.IsDeleted() {
 		return b.putBackDeleted(ctx, p, terms)
 	}
 	o, err := ContentOf(ctx, b.kernel, p, file, terms)
@@ -247,7 +246,13 @@ func (b *Server) PutBack(ctx context.Context, p cellops.Parcel, file celldb.Spoo
 	objection := func(empty bool) error {
 		return cmp.Or(b.checkLoad(terms), overwrite.UnlessEmpty(terms.Replace)(empty))
 	}
-	return command.WhileBusy(ctx, func() error { return b.overwriter.Transact(ctx, b.kernel, sched.Background, p.Cell, o, objection) })
+	return b.overwrite(ctx, p.Cell, o, objection)
+}
+
+// overwrite passes over a cell that has moved to another fleet.
+func (b *Server) overwrite(ctx context.Context, cell string, o overwrite.Content, objection func(empty bool) error) error {
+	o.SparesMoved = true
+	return command.WhileBusy(ctx, func() error { return b.overwriter.Transact(ctx, b.kernel, sched.Background, cell, o, objection) })
 }
 
 // ContentOf returns a backup's file as a cell's next content.

@@ -34,6 +34,8 @@ const (
 
 	// format is the version of the stamp and of the _sluice tables.
 	format = 1
+	// fencedFormat is the same, for a file that has a FenceTable.
+	fencedFormat = 2
 )
 
 // stamp sums up a cell's schema. It lives in 20 bytes of the header that SQLite
@@ -41,6 +43,7 @@ const (
 type stamp struct {
 	features Feature
 	schema   fingerprint
+	fenced   bool
 }
 
 // fingerprint is equal for cells that have the same layout. Zero shares with none.
@@ -89,18 +92,21 @@ func (h *header) check(size int64) error {
 		return errors.New("the database's text is not UTF-8: " + cureDump)
 	case h[atReservedBytes] == checksumBytes:
 		return errors.New("databases with page checksums are not supported: " + cureDump)
-	case h[atStamp] > format:
-		return fmt.Errorf("the cell has format %d, and this release's Sluice library reads up to %d", h[atStamp], format)
+	case h[atStamp] > fencedFormat:
+		return fmt.Errorf("the cell has format %d, and this release's Sluice library reads up to %d", h[atStamp], fencedFormat)
 	}
 	return nil
 }
 
 func (h *header) stamp() stamp {
-	return stamp{Feature(h[atStamp+1]), fingerprint(h[atStamp+4:])}
+	return stamp{Feature(h[atStamp+1]), fingerprint(h[atStamp+4:]), h[atStamp] == fencedFormat}
 }
 
 func (h *header) setStamp(s stamp) {
 	h[atStamp], h[atStamp+1] = format, byte(s.features)
+	if s.fenced {
+		h[atStamp] = fencedFormat
+	}
 	copy(h[atStamp+4:], s.schema[:])
 }
 

@@ -72,6 +72,7 @@ func (c *conn) survey(h *header) (*layout, error) {
 	// ANALYZE's statistics are loaded with the schema, and are one cell's data.
 	analyzed := slices.ContainsFunc(rows, func(r schemaRow) bool { return strings.HasPrefix(r.name, "sqlite_stat") })
 	l.stamp.features, l.unsized = featuresIn(rows, c.session.pool.catalog), hasUnsizedIndex(rows)
+	l.stamp.fenced = slices.ContainsFunc(rows, func(r schemaRow) bool { return r.name == FenceTable })
 	for _, index := range virtualWith(rows, optionsSuffix) {
 		l.optionTables = append(l.optionTables, index+optionsSuffix)
 	}

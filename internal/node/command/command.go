@@ -58,6 +58,8 @@ func ForOperator(refusal, err error, writes bool) error {
 		return Refuse(http.StatusGatewayTimeout, fmt.Errorf("this may or may not have taken effect: %w", err))
 	case errors.Is(err, kernel.ErrUnproved), kernel.IsMoved(err):
 		return Refuse(http.StatusMisdirectedRequest, err)
+	case errors.As(err, new(kernel.FencedError)):
+		return Refuse(http.StatusConflict, err)
 	case errors.Is(err, engine.ErrFull): // Callers take a 503 for a busy node, and wait.
 		return Refuse(http.StatusInsufficientStorage, err)
 	case err != nil:

@@ -11,6 +11,7 @@ import (
 	"sluice.dev/sluice/internal/engine"
 	"sluice.dev/sluice/internal/node/celldb"
 	"sluice.dev/sluice/internal/node/memo"
+	"sluice.dev/sluice/internal/protocol/cellmove"
 	"sluice.dev/sluice/internal/protocol/cellops"
 	"sluice.dev/sluice/internal/protocol/link"
 )
@@ -60,6 +61,8 @@ type Call struct {
 	// replaced says that replacement is committed, not what the session wrote.
 	replaced    bool
 	replacement *engine.Change
+	// nextFence is from SetsFence.
+	nextFence *cellmove.Fence
 	// heardFrom is the socket whose message the app was given, if any.
 	heardFrom string
 	// readOnly is from ForbidWrites.
@@ -111,6 +114,10 @@ func (c *Call) CheckSurvivable(e Event) error {
 
 // RunApp brings the cell's schema up to date and runs f, which may Deliver an event to the app. After an error, the session must be undone.
 func (c *Call) RunApp(e Event, f func(context.Context) error) error {
+	// Safeguard: the app does not run in a fenced cell.
+	if err := c.CheckFence(); err != nil {
+		return err
+	}
 	v := c.View
 	if v.isSnapshot() {
 		if err := c.beginRead(); err != nil {

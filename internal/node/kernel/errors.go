@@ -79,7 +79,7 @@ func OutcomeOf(err error) *link.Response {
 	if moved, ok := errors.AsType[*engine.MovedError](err); ok {
 		return &link.Response{Outcome: link.Moved, Routes: moved.Routes}
 	}
-	if errors.Is(err, sched.ErrHeldUp) {
+	if fenced, ok := errors.AsType[FencedError](err); ok && !fenced.HasMoved() || errors.Is(err, sched.ErrHeldUp) {
 		return link.Postpone(err.Error())
 	}
 	return &link.Response{Outcome: link.Refused, Reason: err.Error()}

@@ -353,7 +353,7 @@ func inOneSession[T any](c *Call, blind bool, first []celldb.Tables, f func(*Cal
 	}
 	c.View.holdUps.Begin() // Working out a backfill's patch takes about as long as the backfill.
 	defer c.View.holdUps.End()
-	o.change, o.err = c.finish(info.Wake)
+	o.change, o.err = c.finishWithinFence(info.Wake)
 	c.label(o.change)
 	return o
 }

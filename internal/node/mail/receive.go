@@ -59,7 +59,7 @@ func (s *Service) onArrival(r *link.Request, from string, j delivery.Job) delive
 		} else if blamed != own {
 			c.View.Conduct.SentBy(blamed, from)
 		}
-		return run(c)
+		return withinFence(run(c))
 	}
 	j.Undone = func(c *kernel.Call, partial reply.Answer, failure error) (reply.Answer, error) {
 		if errors.Is(failure, hold.ErrHeld) {
@@ -68,4 +68,15 @@ func (s *Service) onArrival(r *link.Request, from string, j delivery.Job) delive
 		return undone(c, partial, failure)
 	}
 	return j
+}
+
+// withinFence has a letter wait while its cell moves between fleets. Once that has moved, the letter fails, and so is tried less and less often.
+func withinFence(a reply.Answer, err error) (reply.Answer, error) {
+	switch fenced, ok := errors.AsType[kernel.FencedError](err); {
+	case !ok:
+		return a, err
+	case fenced.HasMoved():
+		return reply.Failure(fenced), nil
+	}
+	return a, hold.ErrHeld
 }

@@ -35,6 +35,8 @@ var errSlowQuery = fmt.Errorf("the query took %v and was stopped: export the cel
 
 // Commands carries out what operators ask about single cells.
 type Commands struct {
+	Mover *Mover
+
 	kernel     *kernel.Live
 	copier     *snapshot.Copier
 	overwriter *overwrite.Writer
@@ -43,7 +45,7 @@ type Commands struct {
 
 // NewCommands reads cells' pasts through restorer.
 func NewCommands(k *kernel.Live, copier *snapshot.Copier, overwriter *overwrite.Writer, restorer *restore.Restorer) *Commands {
-	return &Commands{k, copier, overwriter, restorer}
+	return &Commands{&Mover{k, copier, overwriter, restorer.IsHeld}, k, copier, overwriter, restorer}
 }
 
 // Mount serves the commands.
@@ -56,6 +58,7 @@ func (op *Commands) Mount(mux *http.ServeMux) {
 	rpc.Handle(mux, cellops.HistoryPath, op.cellHistory)
 	command.MountStream(mux, cellops.ExportPath, op.Export)
 	command.MountStream(mux, cellops.ImportPath, op.ImportFile)
+	op.Mover.mount(mux)
 }
 
 // List returns a page of the names of the cells that exist.

@@ -1,4 +1,4 @@
-// Package operator carries out what operators ask about single cells: to list, inspect, query, change, delete, export or import them.
+// Package operator carries out what operators ask about single cells: to list, inspect, query, change, delete, export, import or move them.
 //
 // A command takes its cell's turn as a request does, and its answer waits for the proof. A query or a statement is stopped before the
 // requests behind it would be refused. An export works on a copy, and an import is checked and migrated on disk, so that

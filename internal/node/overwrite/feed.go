@@ -23,7 +23,7 @@ func (w *Writer) entriesFor(c *kernel.Call, next Content) (entries []feed.Entry)
 		return nil
 	}
 	// Safeguard: only a purge drops the entries that wait.
-	if next.Purge == "" {
+	if next.Purge == "" || next.Travels {
 		var reading error
 		entries, _, reading = outbox.First(math.MaxInt64)
 		damage = cmp.Or(damage, reading)
@@ -54,7 +54,7 @@ func withUnaccounted(own, ofBackup []feed.Entry, last feed.Position) []feed.Entr
 
 func (o Content) kind() feed.Kind {
 	switch {
-	case o.Purge != "":
+	case o.Purge != "" && !o.Travels:
 		return feed.Purge
 	case o.Restore != 0, o.BackupAge != 0:
 		return feed.Restore

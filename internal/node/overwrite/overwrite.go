@@ -22,6 +22,7 @@ import (
 	"sluice.dev/sluice/internal/node/reply"
 	"sluice.dev/sluice/internal/node/sched"
 	"sluice.dev/sluice/internal/node/upkeep"
+	"sluice.dev/sluice/internal/protocol/cellmove"
 	"sluice.dev/sluice/internal/protocol/cellops"
 	"sluice.dev/sluice/internal/protocol/feed"
 	"sluice.dev/sluice/internal/protocol/purge"
@@ -53,9 +54,16 @@ func UnlessEmpty(replace bool) func(empty bool) error {
 // been overwritten under the same key, unless that is empty, within reply.KeyLifetime or while that key's load lasts.
 func (w *Writer) Transact(ctx context.Context, k *kernel.Live, class sched.Class, cell string, o Content, objection func(empty bool) error) error {
 	run := func(c *kernel.Call) (struct{}, error) {
-		if o.hasTakenEffect(c) {
+		if o.HasTakenEffect(c) {
 			return struct{}{}, nil
 		}
+		switch fence, _ := c.Fence(); { // As in HasTakenEffect.
+		case o.SparesMoved && fence.HasMoved():
+			return struct{}{}, nil
+		case fence.Phase != "" && !o.Repairs:
+			return struct{}{}, kernel.FencedError{Fence: fence}
+		}
+		c.SetsFence(o.Fence)
 		if err := objection(kernel.IsEmpty(c.View.Info())); err != nil {
 			return struct{}{}, err
 		}
@@ -99,6 +107,11 @@ type Content struct {
 	Repairs bool
 	// Purges has the marks that the cell is to have, even if damage hides them.
 	Purges []string
+	// Fence is the one that the cell is to have. Travels says that this is a step of a move between fleets, which to the app is no restore or purge.
+	Fence   cellmove.Fence
+	Travels bool
+	// SparesMoved has Transact do nothing to a cell that has moved to another fleet, which it would refuse.
+	SparesMoved bool
 	// Purge, unless empty, is that of a deletion. answer, if set, is that of the request which deletes its own cell.
 	Purge  purge.ID
 	answer *answerdb.Answer
@@ -108,8 +121,8 @@ func (o Content) keyName() []byte {
 	return []byte(reply.OverwritingPrefix + reply.Digest(nil, o.Key))
 }
 
-// hasTakenEffect reports whether an earlier attempt under the same key has.
-func (o Content) hasTakenEffect(c *kernel.Call) bool {
+// HasTakenEffect reports whether an earlier attempt under the same key has.
+func (o Content) HasTakenEffect(c *kernel.Call) bool {
 	if o.Key == "" {
 		return false
 	}
@@ -140,14 +153,14 @@ var errMarksLost = command.Refuse(http.StatusConflict, errors.New(
 	"damage has cost the cell its record of files, so it may have had this one: overwrite it with `sluice cell import --replace`"))
 
 func hasMark(c *kernel.Call, mark cellops.Mark) bool {
-	has, _ := answerdb.Of(c.DB).HasHadFile(mark) // As in hasTakenEffect.
+	has, _ := answerdb.Of(c.DB).HasHadFile(mark) // As in HasTakenEffect.
 	return has
 }
 
 func loadName(key string) []byte { return []byte(reply.OverwritingPrefix + "load " + key) }
 
 func hasHadLoad(c *kernel.Call, key string) bool {
-	mark, _ := c.Recall(loadName(key)) // As in hasTakenEffect.
+	mark, _ := c.Recall(loadName(key)) // As in HasTakenEffect.
 	return mark != nil
 }
 
@@ -162,10 +175,13 @@ func (w *Writer) Apply(c *kernel.Call, o Content, present io.ReaderAt) (err erro
 	if o.BackupAge != 0 || o.Restore != 0 {
 		b.Mail = maildb.Correspondence{}
 	}
+	if b.Fence = o.Fence; deletes && o.Fence.Phase != "" { // It refuses every repeat.
+		b.Answers, b.Mail = nil, maildb.Correspondence{}
+	}
 	b.Restore = cmp.Or(o.Restore, b.Restore)
 	if o.Mark != (cellops.Mark{}) {
 		var unread error
-		b.Marks, unread = answerdb.Of(c.DB).MarksToInherit() // As in hasTakenEffect.
+		b.Marks, unread = answerdb.Of(c.DB).MarksToInherit() // As in HasTakenEffect.
 		if b.Marks = append(b.Marks, o.Mark[:]); unread != nil || isBlind(c) {
 			b.Marks = append(b.Marks, lostMarks[:])
 		}
@@ -239,7 +255,7 @@ func (w *Writer) inheritance(c *kernel.Call, next Content, deleted bool) (b cell
 
 // LastRestore returns the number that a cell keeps of its last restore, or zero.
 func LastRestore(c *kernel.Call) int64 {
-	number, _ := answerdb.Of(c.DB).LastRestore() // As in hasTakenEffect.
+	number, _ := answerdb.Of(c.DB).LastRestore() // As in HasTakenEffect.
 	return number
 }
 
@@ -259,9 +275,12 @@ func (w *Writer) BareKeys(c *kernel.Call) (keys []answerdb.Answer, all bool) {
 // ExpireRemnant removes what a cell that does not exist has recorded, or looks again later if that has not expired.
 func (w *Writer) ExpireRemnant(c *kernel.Call) {
 	change := new(engine.Change)
-	if b, _ := w.inheritance(c, Content{}, true); !b.IsEmpty() {
+	timer, _ := timerdb.Of(c.DB).Next() // As in HasTakenEffect.
+	// Safeguard: a fence never expires.
+	if c.DB.BeganFenced() {
+		change = c.WakeAt(timer.Due)
+	} else if b, _ := w.inheritance(c, Content{}, true); !b.IsEmpty() {
 		noteOpenRuns(c, b.Mail)
-		timer, _ := timerdb.Of(c.DB).Next() // As in hasTakenEffect.
 		change = c.WakeAt(upkeep.RemnantWake(c, timer.Due))
 	}
 	c.Replace(change)
@@ -269,6 +288,6 @@ func (w *Writer) ExpireRemnant(c *kernel.Call) {
 
 // PurgesOf returns the purges that a cell is marked for.
 func PurgesOf(c *kernel.Call) []string {
-	ids, _ := purgedb.Of(c.DB).IDs() // As in hasTakenEffect.
+	ids, _ := purgedb.Of(c.DB).IDs() // As in HasTakenEffect.
 	return ids
 }

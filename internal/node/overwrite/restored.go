@@ -10,7 +10,7 @@ import (
 func restoredTimer(c *kernel.Call, next Content) timerdb.Timer {
 	cause := app.FromImport
 	switch {
-	case next.File.Size() == 0 || !c.App.Has(app.OnRestore):
+	case next.File.Size() == 0 || next.Travels || !c.App.Has(app.OnRestore):
 		return timerdb.Timer{}
 	case next.Restore != 0:
 		cause = app.FromHistory

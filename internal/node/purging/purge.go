@@ -198,7 +198,7 @@ const (
 	// lingering ones are remnants that cannot expire yet.
 	lingering
 	emptied
-	// reborn ones have been written since their deletion, even if they have been deleted again.
+	// reborn ones have been written since their deletion, even if they have been deleted again. A fence counts as that.
 	reborn
 	// ended says that the purge has its receipt. Whatever has the name now is another cell.
 	ended
@@ -212,7 +212,7 @@ func (p *Purger) standingOf(c *kernel.Call, id purge.ID) (standing, error) {
 		return 0, err
 	case slices.Contains(ids, string(id)):
 		return marked, nil
-	case !kernel.IsEmpty(info):
+	case !kernel.IsEmpty(info), c.DB.BeganFenced():
 		return reborn, nil
 	case info.Bytes == 0:
 		return emptied, nil

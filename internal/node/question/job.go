@@ -42,7 +42,9 @@ func isRehearsed(r *link.Request) bool { return r.Header.Get(rehearsedHeader) !=
 // Job gives the question that a request has to App.OnAsk. Its result has the status and data of an [Answer].
 func Job(r *link.Request) kernel.Job[reply.Answer] {
 	run := func(c *kernel.Call) (reply.Answer, error) {
-		switch {
+		switch err := c.CheckFence(); {
+		case err != nil:
+			return reply.Answer{}, err
 		case !c.App.Has(app.OnAsk):
 			return reply.Answer{Status: http.StatusNotImplemented}, nil
 		case kernel.IsEmpty(c.View.Info()):

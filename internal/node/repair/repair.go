@@ -27,6 +27,7 @@ import (
 	"sluice.dev/sluice/internal/node/overwrite"
 	"sluice.dev/sluice/internal/node/sched"
 	"sluice.dev/sluice/internal/node/snapshot"
+	"sluice.dev/sluice/internal/protocol/cellmove"
 	"sluice.dev/sluice/internal/protocol/cellops"
 	"sluice.dev/sluice/internal/protocol/damage"
 	"sluice.dev/sluice/internal/protocol/keyspace"
@@ -206,6 +207,13 @@ func (j *job) putBack(ctx context.Context, p cellops.Parcel, file celldb.Spool, 
 
 func (j *job) overwrite(ctx context.Context, cell string, content overwrite.Content) error {
 	content.Repairs, content.Purges = true, j.purges[cell]
+	fence, err := j.fenceOf(ctx, cell)
+	if err != nil {
+		return err
+	}
+	if content.Fence = fence; fence.Phase == cellmove.Gone {
+		content.File, content.Wake, content.BackupAge = overwrite.NoFile(), 0, 0
+	}
 	// It is called in the cell's turn, so a cell that has been mended and written meanwhile is left alone.
 	objection := func(bool) error {
 		if !j.Awaits(cell) {
@@ -213,11 +221,20 @@ func (j *job) overwrite(ctx context.Context, cell string, content overwrite.Cont
 		}
 		return nil
 	}
-	err := command.WhileBusy(ctx, func() error { return j.overwriter.Transact(ctx, j.kernel, sched.Background, cell, content, objection) })
+	err = command.WhileBusy(ctx, func() error { return j.overwriter.Transact(ctx, j.kernel, sched.Background, cell, content, objection) })
 	if errors.Is(err, errWhole) {
 		return nil
 	}
 	return err
+}
+
+// fenceOf returns the one that a cell's last whole state has, which the cell keeps whatever it is overwritten with.
+func (j *job) fenceOf(ctx context.Context, cell string) (cellmove.Fence, error) {
+	left, _ := j.Left(cell)
+	if left.Info.Bytes == 0 {
+		return cellmove.Fence{}, nil
+	}
+	return cellfile.FenceOf(ctx, j.kernel.Pool, j.kernel.Engine.Open(ctx, left), left.Info.Bytes)
 }
 
 // outcome is the loss, with the cells that have come from the backup.

@@ -110,6 +110,9 @@ func (rs *Restorer) RestoreTo(ctx context.Context, order CellOrder) (undo.Outcom
 		if outcome != undo.Restored || err != nil {
 			return outcome, err
 		}
+		if err := rs.checkMoves(c, order); err != nil {
+			return 0, err
+		}
 		if err := order.Allowed(order.ID); err != nil {
 			return 0, err
 		}

@@ -154,7 +154,7 @@ func (l *Loop) fireNext(cell string) (bool, engine.Proof, error) {
 func (l *Loop) unlessHeld(run func(*kernel.Call) (bool, error)) func(*kernel.Call) (bool, error) {
 	return func(c *kernel.Call) (bool, error) {
 		// Safeguard: a held cell fires no timer.
-		if l.holds.IsHeld(c.Cell) {
+		if l.holds.IsHeld(c.Cell) || c.IsFrozen() {
 			return false, nil
 		}
 		return run(c)

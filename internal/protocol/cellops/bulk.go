@@ -78,11 +78,16 @@ type Parcel struct {
 	Mail MailPrint
 	// Waiting, unless empty, says that the cell is deleted, and has no file. These entries of its feed are all that is left, as feed.Encode has them.
 	Waiting string
+	// Fence, unless empty, says likewise that the cell has moved to another fleet. It is a cellmove.Fence in JSON.
+	Fence string
 	// HasEntries says that some of the feed's wait in the file. It is not set with Same.
 	HasEntries bool
 	// Failure says why the cell could not be read.
 	Failure string
 }
+
+// IsDeleted reports whether the parcel has only what a cell has left behind.
+func (p Parcel) IsDeleted() bool { return p.Waiting != "" || p.Fence != "" }
 
 // Chunks counts those that follow the parcel.
 func (p Parcel) Chunks() int { return int((p.Bytes + ChunkBytes - 1) / ChunkBytes) }

@@ -7,9 +7,11 @@ import (
 	"sluice.dev/sluice/internal/node/celldb"
 	"sluice.dev/sluice/internal/node/celldb/answerdb"
 	"sluice.dev/sluice/internal/node/celldb/feeddb"
+	"sluice.dev/sluice/internal/node/celldb/fencedb"
 	"sluice.dev/sluice/internal/node/celldb/maildb"
 	"sluice.dev/sluice/internal/node/celldb/purgedb"
 	"sluice.dev/sluice/internal/node/celldb/timerdb"
+	"sluice.dev/sluice/internal/protocol/cellmove"
 	"sluice.dev/sluice/internal/protocol/feed"
 )
 
@@ -26,11 +28,13 @@ type Inheritance struct {
 	Marks [][]byte
 	// Restored, unless zero, is set among the file's timers.
 	Restored timerdb.Timer
+	// Fence takes the place of any that the file has.
+	Fence cellmove.Fence
 }
 
 // IsEmpty reports whether a cell that is deleted needs no remnant for b.
 func (b Inheritance) IsEmpty() bool {
-	return len(b.Answers)+len(b.Purges)+len(b.Entries) == 0 && !b.ForFeed && !b.Mail.HasSenders() && b.Restore == 0 && b.Load == nil
+	return len(b.Answers)+len(b.Purges)+len(b.Entries) == 0 && !b.ForFeed && !b.Mail.HasSenders() && b.Restore == 0 && b.Load == nil && b.Fence.Phase == ""
 }
 
 // WithInheritance returns a copy of a cell's file, or for no file a remnant, that has the inheritance.
@@ -53,6 +57,9 @@ func WithInheritance(ctx context.Context, p *celldb.Pool, file *io.SectionReader
 			return err
 		}
 		if err := maildb.InboxOf(s).Inherit(b.Mail, p.Calendar.Now()); err != nil {
+			return err
+		}
+		if err := fencedb.Of(s).SetFence(b.Fence); err != nil {
 			return err
 		}
 		return purgedb.Of(s).Replace(b.Purges)

@@ -17,7 +17,7 @@ func TestVirtualTablesWithoutTheirMarkShareNothing(t *testing.T) {
 			c.run(p, `INSERT INTO notes (text) VALUES ('hello')`, fmt.Sprintf(`INSERT INTO boxes SELECT NULL, value, value, '' FROM generate_series(1, %d)`, 1+100*n))
 		}
 		h := (*header)(c.file)
-		h.setStamp(stamp{h.stamp().features &^ virtualTables, fingerprint{1}})
+		h.setStamp(stamp{features: h.stamp().features &^ virtualTables, schema: fingerprint{1}})
 		h[atTraces] = 0
 	}
 	for added := range 3 {

@@ -295,7 +295,7 @@ func asEarlierVersion(p *Pool, c *cell, statement string) {
 	h := (*header)(c.file)
 	h[atTraces] = mark
 	if left := h.stamp(); left.schema != (fingerprint{}) {
-		h.setStamp(stamp{left.features, fingerprint([]byte("sixteen by chance"))})
+		h.setStamp(stamp{features: left.features, schema: fingerprint([]byte("sixteen by chance"))})
 	}
 }
 

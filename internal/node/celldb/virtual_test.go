@@ -185,7 +185,7 @@ func TestAMigrationRebuildsAnIndexThatWasCorrupted(t *testing.T) {
 		CREATE VIRTUAL TABLE search USING fts5(text, content=notes); INSERT INTO search (rowid, text) VALUES (1, 'another')`}}
 	c.run(p, `SELECT 1`)
 	h := (*header)(c.file)
-	h.setStamp(stamp{h.stamp().features &^ virtualTables, fingerprint{1}})
+	h.setStamp(stamp{features: h.stamp().features &^ virtualTables, schema: fingerprint{1}})
 	const search = `SELECT count(*) AS n FROM search('hello')`
 	before := c.run(p, search)
 	c.migrations = append(c.migrations, `INSERT INTO search (search) VALUES ('rebuild')`)

@@ -2,6 +2,7 @@ package request
 
 import (
 	"context"
+	"errors"
 	"net/http"
 
 	"sluice.dev/sluice/internal/engine"
@@ -10,6 +11,17 @@ import (
 	"sluice.dev/sluice/internal/node/sched"
 	"sluice.dev/sluice/internal/protocol/cellmove"
 )
+
+// Commit runs the attempt's Job up to its commit point, or answers for a cell that has moved to another fleet.
+func (q *Attempt) Commit(ctx context.Context, k *kernel.Live, cell string, j kernel.Job[reply.Answer]) (reply.Answer, engine.Proof, error) {
+	a, proof, err := q.commit(ctx, k, cell, j)
+	if fenced, ok := errors.AsType[kernel.FencedError](err); ok && fenced.HasMoved() {
+		if a, proof, err = q.AnswerIfFenced(ctx, k); a.Status == 0 && err == nil {
+			err = kernel.FencedError{} // It has come back meanwhile.
+		}
+	}
+	return a, proof, err
+}
 
 // AnswerIfFenced says where the cell has moved to, or fails if it is moving. For any other cell the answer has no status.
 // The client will write at the new place, so the answer must wait for the proof.

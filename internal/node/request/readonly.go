@@ -59,9 +59,9 @@ func (q *Attempt) restrict(ctx context.Context, c *kernel.Call) (err error) {
 	return err
 }
 
-// Commit runs the attempt's Job up to its commit point. A request that only reads runs on a snapshot, unless the cell
+// commit runs the attempt's Job up to its commit point. A request that only reads runs on a snapshot, unless the cell
 // must first be migrated, or may have to record the request: its Idempotency-Key, or that an earlier attempt may have run.
-func (q *Attempt) Commit(ctx context.Context, k *kernel.Live, cell string, j kernel.Job[reply.Answer]) (reply.Answer, engine.Proof, error) {
+func (q *Attempt) commit(ctx context.Context, k *kernel.Live, cell string, j kernel.Job[reply.Answer]) (reply.Answer, engine.Proof, error) {
 	// Safeguard: a read that must be recorded takes a turn.
 	if q.access == onlyReads && !q.keyed() && !q.Retried {
 		a, proof, err := kernel.Read(ctx, k, sched.Request, cell, kernel.ReadJob[reply.Answer]{Job: j})

@@ -18,7 +18,7 @@ import (
 // Unlike complaints, these lines are never dropped: each may be the one that a user asks about.
 // It counts those that the node found invalid.
 func (s *Server) logIfFailed(r *link.Request, response *link.Response) {
-	if response.Status < http.StatusBadRequest || r.Errand != 0 || r.Socket.Op > link.SocketOpen {
+	if response.Status < http.StatusBadRequest || r.Errand != 0 || r.Socket.Op > link.SocketOpen || response.Header[link.TicketHeader] != nil {
 		return
 	}
 	level, message, own := slog.LevelError, "a request failed", response.Header.Get("Sluice-Error")

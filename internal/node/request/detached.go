@@ -117,6 +117,7 @@ func (q *Attempt) ServeDetached(ctx context.Context, c *kernel.Call, w *Streamer
 	// A 4xx is no evidence: any new release answers so to the sessions that the old one had in memory.
 	if status := w.Status(); status >= http.StatusInternalServerError {
 		c.View.Conduct.Answered(reply.Answer{Status: status})
+		c.Complain("a detached request failed", ErrAppFailed, "status", status)
 		return ErrAppFailed
 	}
 	return nil

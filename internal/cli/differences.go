@@ -72,7 +72,11 @@ func (*reportFlag) Type() string { return "id" }
 
 func acceptCommand(g *globals) *cobra.Command {
 	var o ordering
+	var report reportFlag
 	cmd := clientCommand(g, "accept FLEET", "Let a release go on that differs from the old one", func(ctx context.Context, s session, args []string) error {
+		if report != "" {
+			return acceptReport(ctx, s, args[0], o.stated(""), string(report))
+		}
 		order, status, err := o.forRollout(ctx, s, args[0])
 		if err != nil {
 			return err
@@ -101,7 +105,10 @@ func acceptCommand(g *globals) *cobra.Command {
 		return nil
 	})
 	o.paths.add(cmd, "accept only the differences at this")
-	return o.addFlags(cmd)
+	cmd.Flags().Var(&report, "accept-report", "accept no release, but the report with this `id`, which somebody else's deploy may then name")
+	o.addFlags(cmd).MarkFlagsMutuallyExclusive("accept-report", "accept-path")
+	cmd.MarkFlagsMutuallyExclusive("accept-report", "if-release")
+	return cmd
 }
 
 // acceptAdvice names the release, so that the command accepts no later one's differences.

@@ -72,6 +72,9 @@ func printStatus(w io.Writer, s fleet.Status) {
 	if s.Paused && s.Done {
 		fmt.Fprintln(w, "Rollouts are paused: the next release will wait for `sluice rollout resume`.")
 	}
+	if s.Freeze != nil {
+		fmt.Fprintln(w, "Releases are", printable(s.Freeze.String()))
+	}
 	fmt.Fprintf(w, "Health: %s\n", s.Health)
 	for _, problem := range s.Problems {
 		fmt.Fprintf(w, "  %s\n", printable(problem))

@@ -24,7 +24,7 @@ func (s *server) apply(ctx context.Context, c Change[fleet.File]) (Receipt, erro
 	receipt, err := s.inTurn(ctx, c.With, func(ctx context.Context) (Receipt, error) {
 		// A repeat of a request that was applied gets its receipt, whoever has the domains by now.
 		taken := s.checkDomains(c.With)
-		return s.update(ctx, c.With.Name, c.Request, func(f fleet.Fleet) (fleet.Fleet, error) {
+		return s.update(ctx, c.With.Name, c.Request, c.shortcuts(), func(f fleet.Fleet) (fleet.Fleet, error) {
 			if taken != nil {
 				return f, taken
 			}
@@ -51,7 +51,7 @@ func (s *server) planApply(ctx context.Context, c Change[fleet.File]) ([]string,
 	if err != nil && !errors.Is(err, fleet.ErrUnknown) {
 		return nil, err
 	}
-	next, err := c.Release(f, s.applying(c.With))
+	next, err := c.Release(f.Unfrozen(), s.permitted(ctx, c.shortcuts(), s.applying(c.With)))
 	if err == nil {
 		err = mayShorten(callerOf(ctx), f, next)
 	}

@@ -89,7 +89,7 @@ func amend[T any](ctx context.Context, s *server, c Change[T], change func(fleet
 	if _, err := s.Controller.Fleet(c.Fleet); err != nil {
 		return Receipt{}, err
 	}
-	return s.update(ctx, c.Fleet, c.Request, func(f fleet.Fleet) (fleet.Fleet, error) {
+	return s.update(ctx, c.Fleet, c.Request, c.shortcuts(), func(f fleet.Fleet) (fleet.Fleet, error) {
 		if !f.Exists() {
 			return f, fleet.ErrUnknown
 		}
@@ -101,20 +101,20 @@ func amend[T any](ctx context.Context, s *server, c Change[T], change func(fleet
 }
 
 // update applies a request once, to a fleet that may not exist yet.
-func (s *server) update(ctx context.Context, name, request string, change func(fleet.Fleet) (fleet.Fleet, error)) (Receipt, error) {
+func (s *server) update(ctx context.Context, name, request string, asked fleet.Shortcuts, change func(fleet.Fleet) (fleet.Fleet, error)) (Receipt, error) {
 	if request == "" || len(request) > maxRequestBytes {
 		return Receipt{}, errNoRequest
 	}
 	who, deed := callerOf(ctx), deedOf(ctx)
 	f, err := s.Controller.Update(ctx, name, func(f fleet.Fleet) (fleet.Fleet, error) {
-		next, err := f.Once(request, change)
+		next, err := f.Once(request, s.permitted(ctx, asked, change))
 		if err == nil && !who.owns(next) {
 			return f, fleet.ErrUnknown // Its fleet was deleted meanwhile.
 		}
 		if _, repeated := f.Receipt(request); err == nil && !repeated && !deed.settled {
 			next = next.WithEvent(deed.changes, func(r fleet.Receipt) fleet.Event { return deed.eventIn(r, s.now()) })
 		}
-		return next.Credit(f, who.String()), err
+		return next.Credit(f, who.String(), who.person()), err
 	})
 	if err != nil {
 		return Receipt{}, err
@@ -225,6 +225,15 @@ func (s *server) delete(ctx context.Context, c Change[string]) (Receipt, error) 
 	if f.Parent != "" {
 		journal, command = f.Name, "preview delete"
 	}
+	remove := s.permitted(ctx, fleet.Shortcuts{}, func(f fleet.Fleet) (fleet.Fleet, error) {
+		if !f.Exists() || !f.Answers(c.With) {
+			return f, fleet.ErrUnknown
+		}
+		return f.Delete(), nil
+	})
+	if _, err := remove(f); err != nil { // The events tell of no deletion that is refused.
+		return Receipt{}, err
+	}
 	deed, err := newDeed(ctx, journal, command, c.Ref)
 	if err == nil {
 		err = s.record(ctx, deed)
@@ -232,11 +241,6 @@ func (s *server) delete(ctx context.Context, c Change[string]) (Receipt, error) 
 	if err != nil {
 		return Receipt{}, err
 	}
-	_, err = s.Controller.Update(ctx, c.Fleet, func(f fleet.Fleet) (fleet.Fleet, error) {
-		if !f.Exists() || !f.Answers(c.With) {
-			return f, fleet.ErrUnknown
-		}
-		return f.Delete(), nil
-	})
+	_, err = s.Controller.Update(ctx, c.Fleet, remove)
 	return Receipt{Fleet: c.Fleet}, err
 }

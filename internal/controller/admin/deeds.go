@@ -53,6 +53,8 @@ func (c Change[T]) detail() string {
 		if names := with.Names(); len(names) > 0 {
 			words = append(append(words, "set"), names...)
 		}
+	case fleet.Freeze:
+		words = freezeDetail(with)
 	case fleet.Token:
 		words = []string{with.Name}
 	case string:

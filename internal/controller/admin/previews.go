@@ -40,7 +40,7 @@ func (s *server) deployPreview(ctx context.Context, c Change[fleet.PreviewOrder]
 		return Receipt{}, err
 	}
 	defer s.unreserve(name)
-	return s.update(ctx, name, c.Request, func(f fleet.Fleet) (fleet.Fleet, error) {
+	return s.update(ctx, name, c.Request, c.shortcuts(), func(f fleet.Fleet) (fleet.Fleet, error) {
 		next, err := f.DeployPreview(parent, order, fleet.NewID(), s.now())
 		// Force only starts a rollout over. Cells that skipped an edited migration would fail, and a preview can be reset instead.
 		marking := c.Order

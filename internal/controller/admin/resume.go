@@ -14,7 +14,7 @@ var errAdminsPause = &rpc.Error{Status: http.StatusForbidden, Message: "an admin
 func (s *server) pause(ctx context.Context, c Change[None]) (Receipt, error) {
 	return amend(ctx, s, c, func(f fleet.Fleet, c Change[None]) (fleet.Fleet, error) {
 		f.PausedByAdmin = f.PausedByAdmin || callerOf(ctx).Role == Admin
-		return c.Pause(f)
+		return c.Pause(f.PausedFor(callerOf(ctx).person()))
 	})
 }
 

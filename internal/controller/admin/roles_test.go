@@ -30,6 +30,7 @@ var leastRole = map[string]Role{
 	string(BeginMigration): Deployer, string(CancelMigration): Deployer,
 	string(HasProgram): Deployer, uploadPath + "{digest}": Deployer,
 
+	string(Freeze): Admin, string(Unfreeze): Admin, string(AcceptReport): Deployer,
 	string(Delete): Admin, string(Drain): Admin, string(AddToken): Admin, string(RevokeToken): Admin,
 	string(CreateToken): Admin, string(ListTokens): Admin, string(DeleteToken): Admin, string(readAudit): Admin, string(CheckKeyring): Admin,
 	string(ListCells): Admin, string(InspectCell): Admin, string(QueryCell): Admin, string(ExecCell): Admin,

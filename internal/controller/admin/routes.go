@@ -166,6 +166,8 @@ func refusal(err error, name string) error {
 		status = http.StatusNotFound
 	case errors.As(err, new(fleet.InvalidError)):
 		status = http.StatusBadRequest
+	case errors.As(err, new(fleet.ForbiddenError)):
+		status = http.StatusForbidden
 	case errors.As(err, new(fleet.ConflictError)), errors.As(err, new(cellops.Damaged)):
 		status = http.StatusConflict
 	default:

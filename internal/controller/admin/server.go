@@ -132,6 +132,7 @@ func newServer(c Config) *server {
 	s.refusals = cmp.Or(c.Refusals, audit.NewRefusals(audit.Trail{Store: s.store}))
 	s.mountLeader()
 	s.mountChanges()
+	s.mountPolicy()
 	s.mountQueries()
 	s.mountPrograms()
 	s.mountCells()

@@ -38,6 +38,8 @@ type Token struct {
 	Hash    string    `json:"hash"`
 	Created time.Time `json:"created"`
 	By      string    `json:"by"`
+	// Person names whom it acts for, under a policy that wants a second one.
+	Person string `json:"person,omitempty"`
 	// Expires is zero for a token that lasts until it is revoked.
 	Expires time.Time `json:"expires,omitzero"`
 	// Lapsed, in a list, says that its fleet has been deleted.
@@ -103,7 +105,7 @@ func (s *server) mountTokens() {
 
 func (s *server) createToken(ctx context.Context, asked Token) (None, error) {
 	who := callerOf(ctx)
-	t := Token{Name: asked.Name, Role: asked.Role, Hash: asked.Hash, Fleet: asked.Fleet, Created: s.now(), By: who.String()}
+	t := Token{Name: asked.Name, Role: asked.Role, Hash: asked.Hash, Fleet: asked.Fleet, Created: s.now(), By: who.String(), Person: who.personOf(asked.Name)}
 	if err := looks(Admin).check(who, t.Fleet); err != nil {
 		return None{}, err
 	}

@@ -46,6 +46,11 @@ type Fleet struct {
 	PausedAt int `json:"pausedAt,omitempty"`
 	// PausedByAdmin says that only an admin may end the pause.
 	PausedByAdmin bool `json:"pausedByAdmin,omitempty"`
+	// PausedBy has the people who have given the pause, under TeamPolicy.SecondPerson.
+	PausedBy []string `json:"pausedBy,omitempty"`
+	// Freeze may have run out: see FrozenAt.
+	Freeze    *Freeze    `json:"freeze,omitempty"`
+	Approvals []Approval `json:"approvals,omitempty"`
 	// DamageKnown is when an operator last resumed a rollout that waited for damage. What was met before holds no release.
 	DamageKnown time.Time `json:"damageKnown,omitzero"`
 	// Promoted counts the newest release's stops that an operator has let it leave.
@@ -120,6 +125,8 @@ type Release struct {
 	Cause string `json:"cause"`
 	// By names who asked for it, unless the controller did.
 	By string `json:"by,omitempty"`
+	// Person is the Actor's.
+	Person string `json:"person,omitempty"`
 	// Upload is how long its program took to build and send, as its client said. Only its Trace uses it.
 	Upload time.Duration `json:"upload,omitempty"`
 	// RollbackTo is the release whose program and settings this one brings back, or zero.
@@ -207,12 +214,12 @@ func (f Fleet) lastCompleted() (Release, bool) {
 }
 
 // Credit returns f, in which the releases that have been added since before say who asked for them.
-func (f Fleet) Credit(before Fleet, by string) Fleet {
+func (f Fleet) Credit(before Fleet, by, person string) Fleet {
 	if f.Newest().Number > before.Newest().Number {
 		f.Releases = slices.Clone(f.Releases)
 		for i, r := range f.Releases {
 			if r.Number > before.Newest().Number {
-				f.Releases[i].By = by
+				f.Releases[i].By, f.Releases[i].Person = by, person
 			}
 		}
 	}

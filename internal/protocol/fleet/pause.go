@@ -1,16 +1,19 @@
 package fleet
 
-// IsHeldByPause reports whether a pause stops the newest release. An admin's pause outlasts a later rollback, and lets it
+// IsHeldByPause reports whether a pause stops the newest release. A pause that outlasts a later rollback lets it
 // pass if its target has had every cell.
 func (f Fleet) IsHeldByPause() bool {
 	newest := f.Newest()
 	goesBack := newest.SkipsStops() || newest.RollbackTo != 0 && f.Progress.Reached(newest.RollbackTo)
-	passes := f.PausedByAdmin && goesBack && newest.Number > f.PausedAt
+	passes := f.pauseOutlastsRollback() && goesBack && newest.Number > f.PausedAt
 	return f.Paused && !passes
 }
 
 // Unpaused returns the fleet without a pause, whoever gave it.
 func (f Fleet) Unpaused() Fleet {
-	f.Paused, f.PausedByAdmin = false, false
+	f.Paused, f.PausedByAdmin, f.PausedBy = false, false, nil
 	return f
 }
+
+// pauseOutlastsRollback reports whether there is a pause that not every deployer may lift.
+func (f Fleet) pauseOutlastsRollback() bool { return f.PausedByAdmin || len(f.PausedBy) > 0 }

@@ -128,12 +128,12 @@ func (f Fleet) Rollback(to int, now time.Time) (Fleet, error) {
 	return f.ApplyRollback(plan, now), nil
 }
 
-// ApplyRollback makes the release of one of f's plans, and ends any pause but an admin's.
+// ApplyRollback makes the release of one of f's plans, and ends any pause that a deployer could lift.
 func (f Fleet) ApplyRollback(plan RollbackPlan, now time.Time) Fleet {
 	if plan.Unchanged {
 		return f
 	}
-	f.Paused = f.Paused && f.PausedByAdmin
+	f.Paused = f.Paused && f.pauseOutlastsRollback()
 	return f.withRollback(plan, now)
 }
 

@@ -18,10 +18,11 @@ const MaxNodes = 4096
 // Spec is how a fleet is run. A change takes effect at once, without a release.
 // Every field holds its effective value: defaults are filled in when a file is read.
 type Spec struct {
-	Nodes     Nodes     `json:"nodes" yaml:"nodes"`
-	Rollout   Policy    `json:"rollout" yaml:"rollout"`
-	Autoscale Autoscale `json:"autoscale" yaml:"autoscale"`
-	Previews  Previews  `json:"previews" yaml:"previews"`
+	Nodes     Nodes      `json:"nodes" yaml:"nodes"`
+	Rollout   Policy     `json:"rollout" yaml:"rollout"`
+	Autoscale Autoscale  `json:"autoscale" yaml:"autoscale"`
+	Previews  Previews   `json:"previews" yaml:"previews"`
+	Team      TeamPolicy `json:"policy,omitzero" yaml:"policy"`
 	// Domains are the fleet's host names, besides the one under the cluster's domain. A preview has none.
 	Domains []string `json:"domains,omitempty" yaml:"domains"`
 	Feed    Feed     `json:"feed,omitzero" yaml:"feed"`

@@ -65,6 +65,8 @@ type Status struct {
 	Unproven bool `json:"unproven,omitempty"`
 	// Paused means that an operator has paused the rollout, or holds the next one.
 	Paused bool `json:"paused,omitempty"`
+	// Freeze is set while one stands.
+	Freeze *Freeze `json:"freeze,omitempty"`
 	// AwaitsPromotion means that the rollout stands at a manual stage.
 	AwaitsPromotion bool `json:"awaitsPromotion,omitempty"`
 	// AwaitsAcceptance means that the rollout waits for the differences in Rollout.Comparison to be accepted.

@@ -70,9 +70,9 @@ type Config struct {
 	StoreWaits func() string
 	// KeepsVersions makes one attempt to learn whether Bucket keeps what is deleted from it.
 	KeepsVersions func(context.Context) (bool, error)
-	// AskURL returns the status with which one of rollout.checks answers.
-	AskURL func(ctx context.Context, url string) (status int, _ error)
-	Log    *slog.Logger
+	// Outside calls the services that fleet files name.
+	Outside http.RoundTripper
+	Log     *slog.Logger
 	// HostExpiry, unless zero, takes the place of timing.HostExpiry.
 	HostExpiry time.Duration
 }

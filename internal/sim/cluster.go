@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"net/http"
 	"slices"
 	"time"
 
@@ -28,6 +29,8 @@ const sessionSeconds = 900
 // controlled is a whole cluster: a simulation with real controllers, and hosts for them to run nodes on.
 type controlled struct {
 	*simulation
+	// services, unless nil, answers what controllers send outside the cluster. The simulation's mu guards it.
+	services func(*http.Request) (*http.Response, error)
 	// depth is that of the fleet's first ranges.
 	depth int
 	// controllers has every one that was started, dead ones too.
@@ -114,7 +117,7 @@ func (c *controlled) startController(machine string, wrongBy time.Duration) *con
 		Cluster: cluster.Config{Secret: "secret", Store: bucket.Config{STS: bucket.STS{RoleARN: "previews", SessionSeconds: sessionSeconds}}},
 		Bucket:  gateAudit{bucket.CapListings(c.bucketFor(p), cluster.DataCap()), c, heard}, Credentials: c, Log: c.controllerLog.With("controller", name),
 		Clock: p, Calendar: c.calendarOf(p, wrongBy),
-		AskURL: askURL, Seal: c.sealer(p), HostExpiry: hostExpiry,
+		Outside: outside{c}, Seal: c.sealer(p), HostExpiry: hostExpiry,
 		DialHost: func(addr string) host.Host { return hostAudit{remoteHost{p, c.host(addr)}, c, heard} },
 		CarriedTime: func(ctx context.Context, addr string) (clock.Reading, error) {
 			return remoteHost{p, c.host(addr)}.carriedTime(ctx)

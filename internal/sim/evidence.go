@@ -1,12 +1,6 @@
 package sim
 
 import (
-	"context"
-	"errors"
-	"path"
-	"strconv"
-	"strings"
-
 	"sluice.dev/sluice/internal/protocol/control"
 	"sluice.dev/sluice/internal/protocol/evidence"
 )
@@ -74,13 +68,4 @@ func countsOf(t control.Traffic) evidence.Counts {
 	counts := evidence.Counts{Calls: t.Requests + stuck, Hung: stuck, Stuck: stuck, Latency: t.Latency, Repeats: t.Requests, Slowed: t.Latency}
 	counts.Faults[evidence.Failed].Hits = t.Errors + stuck
 	return counts
-}
-
-// askURL answers with the status that a URL ends in, and not at all if it ends in none.
-func askURL(_ context.Context, url string) (int, error) {
-	address, _, _ := strings.Cut(url, "?")
-	if status, err := strconv.Atoi(path.Base(address)); err == nil {
-		return status, nil
-	}
-	return 0, errors.New("no route to host")
 }

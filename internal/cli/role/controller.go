@@ -5,6 +5,7 @@ import (
 	"errors"
 	"log/slog"
 	"net"
+	"net/http"
 	"path/filepath"
 
 	"sluice.dev/sluice/internal/base/bucket"
@@ -90,7 +91,7 @@ func (r Controller) serve(p *process, listener net.Listener, witness *bucket.Wit
 		Self:    cluster.Leader{Member: p.self, AdminAddr: p.addr(listener), Cluster: p.cluster.Identity()},
 		Cluster: p.cluster, Bucket: p.store.Bucket, Credentials: issuer, Clock: p.store.Clock, Calendar: clock.Local(), Log: redact.Log(slog.Default()),
 		DialHost:   func(addr string) host.Host { return host.Dial(peers, addr) },
-		AskURL:     controller.AskURL,
+		Outside:    http.DefaultTransport,
 		NodeClient: nodeClient,
 		Pulse:      func(ctx context.Context, addr string) (host.Vitals, error) { return host.Pulse(ctx, pulses, addr) },
 		CarriedTime: func(ctx context.Context, addr string) (clock.Reading, error) {

@@ -29,7 +29,7 @@ const (
 	Rollback              // Undo Release, as its deploy asked.
 	Expire                // Delete a preview whose time is up.
 	Purge                 // Remove a deleted fleet's previews, credentials, objects and record.
-	Check                 // Ask each of rollout.checks.
+	Check                 // Ask some of rollout.checks.
 	Kinds
 )
 
@@ -55,7 +55,9 @@ type Action struct {
 	Others []string
 	// Ahead is the claim of a handoff that does not wait for it to be saved.
 	Ahead *fleet.Claim
-	Cause blame.Cause
+	// Checks are those to ask.
+	Checks []fleet.Check
+	Cause  blame.Cause
 	// Why is for the fleet's events. Routine actions have none.
 	Why string
 }

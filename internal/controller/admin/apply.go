@@ -1,6 +1,7 @@
 package admin
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"slices"
@@ -34,7 +35,7 @@ func (s *server) apply(ctx context.Context, c Change[fleet.File]) (Receipt, erro
 			if err != nil {
 				return f, err
 			}
-			return next, mayShorten(callerOf(ctx), f, next)
+			return next, mayApply(callerOf(ctx), f, next)
 		})
 	})
 	if err == nil && movesDomains {
@@ -53,12 +54,17 @@ func (s *server) planApply(ctx context.Context, c Change[fleet.File]) ([]string,
 	}
 	next, err := c.Release(f.Unfrozen(), s.permitted(ctx, c.shortcuts(), s.applying(c.With)))
 	if err == nil {
-		err = mayShorten(callerOf(ctx), f, next)
+		err = mayApply(callerOf(ctx), f, next)
 	}
 	if err != nil {
 		return nil, err
 	}
 	return f.ChangesBy(c.With), s.checkDomains(c.With)
+}
+
+// mayApply refuses the parts of a fleet file that only an admin may change.
+func mayApply(who caller, before, after fleet.Fleet) error {
+	return cmp.Or(mayShorten(who, before, after), mayAuthorize(who, before, after))
 }
 
 func checkFileName(c Change[fleet.File]) error {

@@ -57,13 +57,13 @@ var table = gates{
 	// The release has earned more cells. A watch goes on through a pause, so that a pause holds no release at its stop.
 	// Whether a pause holds rescues is for diagnose.Fleet.Broken to say.
 	{ReleaseHealthy, theRelease, inRollout, func(f *facts) wait.Reason { return f.roll.Unhealthy }},
+	{ChecksPass, theStop, withChecks, func(f *facts) wait.Reason { return f.roll.Checks.Waiting }},
 	{WatchOver, theStop, inRollout, func(f *facts) wait.Reason { return f.roll.Watching }},
 	{Promoted, theStop, inRollout, func(f *facts) wait.Reason { return f.roll.Promotion }},
 	{NotPaused, theRelease &^ (leaveStop | allowRescues), inRollout, func(f *facts) wait.Reason { return f.roll.Pause }},
 	// Safeguard: no cell moves while a difference waits.
 	{DifferencesAccepted, theRelease &^ allowRescues, whileClosed, func(f *facts) wait.Reason { return f.roll.Differing }},
 	{EvidenceIn, thePace, inRollout, func(f *facts) wait.Reason { return f.roll.Resting }},
-	{ChecksPass, theStop, withChecks, func(f *facts) wait.Reason { return f.roll.Checks.Waiting }},
 
 	// The step is ready.
 	{TargetReady, oneStep, betweenSteps, targetReady},

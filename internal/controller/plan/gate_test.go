@@ -51,7 +51,7 @@ var closers = map[string]func(*scene){
 	},
 	ChecksPass: func(s *scene) {
 		s.stages(fleet.Stage{Percent: 25})
-		s.Record.Spec.Rollout.Checks = []string{"https://checks.example/ok"}
+		s.Record.Spec.Rollout.Checks = []fleet.Check{{URL: "https://checks.example/ok"}}
 	},
 	TargetReady:       func(s *scene) { clear(s.node("b1").Copies) },
 	RequestsRehearsed: func(s *scene) { s.Record.Progress.Rollout.Steps = 0 },

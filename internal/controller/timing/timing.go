@@ -65,8 +65,10 @@ const (
 	// Aftercare is how long a release is still judged after its last step. The old release is not there to
 	// share the world's faults by then, so a longer time would blame more of those on the new one.
 	Aftercare = time.Minute
-	// rollout.checks are asked Recheck apart, so that their answers stay fresh, and get CheckPatience to answer.
+	// A release that may leave its stop has rollout.checks asked Recheck apart, so that their answers stay fresh. They get CheckPatience to answer.
 	Recheck, CheckPatience = time.Second, 10 * time.Second
+	// SaveWatch is the most of a watch that a change of leader costs.
+	SaveWatch = 10 * time.Second
 	// Lately is how long a success speaks for a node's health, and a failed order shows in the status.
 	Lately = 10 * time.Second
 	// Failing is how many requests in a row must fail or hang before a node's health is in question.

@@ -97,8 +97,8 @@ func (f File) problem() (key, problem string) {
 		below = stage.Percent
 	}
 	for i, check := range rollout.Checks {
-		want := checkProblem(check)
-		rules = append(rules, rule{fmt.Sprintf("rollout.checks[%d]", i), want == "", want})
+		key, want := check.problem(rollout.Checks[:min(i, maxChecks)])
+		rules = append(rules, rule{fmt.Sprintf("rollout.checks[%d]%s", i, key), want == "", want})
 	}
 	for i, domain := range f.Domains[:min(len(f.Domains), maxDomains)] {
 		want := domainProblem(domain, f.Domains[:i])

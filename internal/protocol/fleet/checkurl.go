@@ -1,7 +1,6 @@
 package fleet
 
 import (
-	"fmt"
 	"net/url"
 	"regexp"
 	"strconv"
@@ -15,17 +14,31 @@ const maxChecks, maxCheckBytes = 16, 2048
 // placeholderPattern leaves out other uses of braces, such as a query's up{job="notes"}.
 var placeholderPattern = regexp.MustCompile(`\{[A-Za-z_-]+\}`)
 
-// CheckURL returns the URL that one of rollout.checks stands for while a release is compared with a previous one.
-func CheckURL(check string, release, previous int) string {
-	return strings.NewReplacer("{release}", strconv.Itoa(release), "{previous}", strconv.Itoa(previous)).Replace(check)
+func fillPlaceholders(text string, release, previous int) string {
+	return strings.NewReplacer("{release}", strconv.Itoa(release), "{previous}", strconv.Itoa(previous)).Replace(text)
 }
 
-func checkProblem(check string) string {
-	address := CheckURL(check, 2, 1)
-	if unknown := placeholderPattern.FindString(address); unknown != "" { // Asked as it stands, it might match nothing, and so pass every release.
-		return fmt.Sprintf("want {release} or {previous} in place of %s, or %%7B and %%7D for braces that are to be sent", unknown)
+// placeholderProblem refuses a misspelt placeholder. Asked as it stands, it might match nothing, and so pass every release.
+func placeholderProblem(text string) string {
+	if unknown := placeholderPattern.FindString(fillPlaceholders(text, 2, 1)); unknown != "" {
+		return "want {release} or {previous} in place of " + unknown
 	}
-	return urlProblem(address)
+	return ""
+}
+
+func checkProblem(address string) string {
+	if want := placeholderProblem(address); want != "" {
+		return want + ", or %7B and %7D for braces that are to be sent"
+	}
+	return urlProblem(fillPlaceholders(address, 2, 1))
+}
+
+// hostOf includes the port.
+func hostOf(address string) string {
+	if u, err := url.Parse(address); err == nil {
+		return u.Host
+	}
+	return ""
 }
 
 // urlProblem is for any URL that Sluice is to call.

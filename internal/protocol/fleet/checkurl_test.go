@@ -12,7 +12,7 @@ func TestACheckNamesTheReleasesThatAreCompared(t *testing.T) {
 		`http://a/?q=errors{release="{release}"}`:       `http://a/?q=errors{release="12"}`,
 		"http://a/?q=%7Brelease%7D":                     "http://a/?q=%7Brelease%7D",
 	} {
-		if got, problem := CheckURL(check, 12, 9), checkProblem(check); got != want || problem != "" {
+		if got, problem := (Check{URL: check}).For(12, 9).URL, checkProblem(check); got != want || problem != "" {
 			t.Errorf("%s: got %s, with the problem %q", check, got, problem)
 		}
 	}

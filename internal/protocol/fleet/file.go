@@ -45,6 +45,14 @@ func ParseFile(data []byte) (File, error) {
 			file.Rollout.Stages[i].Watch = file.Rollout.Watch
 		}
 	}
+	for i, check := range file.Rollout.Checks {
+		// In a record, zero stands for the default.
+		if key := fmt.Sprintf("rollout.checks[%d]", i); check.Failures == 0 && lines[key+".failures"] > 0 {
+			return File{}, lines.fail(key+".failures", "want at least 1")
+		} else if check.Interval == 0 && lines[key+".interval"] > 0 {
+			return File{}, lines.fail(key+".interval", "want 100ms to 24h")
+		}
+	}
 	if key, problem := file.problem(); problem != "" {
 		return File{}, lines.fail(key, "%s", problem)
 	}
@@ -187,6 +195,10 @@ func setScalar(into reflect.Value, text string) (err error) {
 		*p, err = parseOnDifference(trimmed)
 	case *KeepSamples:
 		*p, err = parseKeepSamples(trimmed)
+	case *Check:
+		p.URL = text
+	case *Bound:
+		*p, err = parseBound(trimmed)
 	case *Pace:
 		*p, err = parsePace(trimmed)
 	case *Nodes:

@@ -96,7 +96,7 @@ func TestARolloutsSettingsHaveDefaults(t *testing.T) {
 		rehearse time.Duration
 		writes   bool
 		canary   Share
-		checks   []string
+		checks   []Check
 	}
 	of := func(p Policy) settings { return settings{p.Pace, p.Rehearse, p.RehearseWrites, p.Canary, p.Checks} }
 	stored := func(text string) (p Policy) {
@@ -115,7 +115,7 @@ func TestARolloutsSettingsHaveDefaults(t *testing.T) {
 		"{rehearse: 0s}":            {usual, 0, false, 0.02, nil},
 		"{watch: 0s, rehearse: 1m}": {usual, time.Minute, false, 0.02, nil},
 		"{rehearseWrites: true, canary: 0.5%, checks: ['https://example.com/ok?a=b']}": {
-			usual, 5 * time.Second, true, 0.005, []string{"https://example.com/ok?a=b"},
+			usual, 5 * time.Second, true, 0.005, []Check{{URL: "https://example.com/ok?a=b"}},
 		},
 	} {
 		policy := mustParse(t, smallest+"rollout: "+text).Rollout

@@ -62,6 +62,9 @@ type Rollout struct {
 	Steps int `json:"steps,omitempty"`
 	// Passed counts the stops that are behind it: the canary, then each stage.
 	Passed int `json:"passed,omitempty"`
+	// Watched is how long it has stood at its stop, as of the last save. Doubts has the checks that have failed lately.
+	Watched Watched      `json:"watched,omitzero"`
+	Doubts  []CheckDoubt `json:"checkDoubts,omitempty"`
 	// Sampled says that requests have been rehearsed.
 	Sampled bool `json:"sampled,omitempty"`
 	// Comparison is set once the release has been compared with the one that it replaces.
@@ -82,6 +85,14 @@ type Rollout struct {
 	Reruns int `json:"reruns,omitempty"`
 	// Cold has the routes whose failures in the rehearsal were put down to a warm-up, and that it has not tried since.
 	Cold []string `json:"cold,omitempty"`
+}
+
+// Watched is the part of a stop's watch that a new leader need not repeat.
+type Watched struct {
+	// Stop and Pardons tell one watch of a rollout from the others.
+	Stop    string        `json:"stop"`
+	Pardons int           `json:"pardons,omitempty"`
+	For     time.Duration `json:"for"`
 }
 
 // Tried is the part of a comparison with one older release that a new leader need not run again.

@@ -71,6 +71,12 @@ func (v Vault) Environ(fleetID string, c Config) (map[string]string, error) {
 	return environ, nil
 }
 
+// Secret returns the present value of one of a fleet's own secrets. It is empty if there is none that opens.
+func (v Vault) Secret(f Fleet, name string) string {
+	value, _ := v.open(f.ID, name, f.Config.Secrets[name])
+	return value
+}
+
 func (v Vault) open(fleetID, name string, sealed Sealed) (string, error) {
 	value, _, err := v.openWithKey(fleetID, name, sealed)
 	return value, err

@@ -58,8 +58,8 @@ type Policy struct {
 	Watch time.Duration `json:"watch" yaml:"watch"`
 	// Stages are the later stops, in rising order.
 	Stages []Stage `json:"stages,omitempty" yaml:"stages"`
-	// Checks are URLs that are asked at each stop.
-	Checks []string `json:"checks,omitempty" yaml:"checks"`
+	// Checks are asked at each stop.
+	Checks []Check `json:"checks,omitempty" yaml:"checks"`
 	Pace   `yaml:"step"`
 	// Surge is how many nodes may be started ahead of their step. Zero lets the controller choose.
 	Surge int `json:"surge,omitempty" yaml:"surge"`

@@ -90,6 +90,8 @@ type Status struct {
 	Step    *Claim  `json:"step,omitempty"`
 	// Stops lists, in order, those of a rollout that has not ended.
 	Stops []Stop `json:"stops,omitempty"`
+	// Checks has each of rollout.checks, until Release has every cell.
+	Checks []CheckStatus `json:"checks,omitempty"`
 	// Rehearsal is what this leader has seen of Release's.
 	Rehearsal *Rehearsal `json:"rehearsal,omitempty"`
 	// Restore is the latest of the fleet's cells, if there has been one.

@@ -5,7 +5,6 @@ import (
 	"slices"
 	"time"
 
-	"sluice.dev/sluice/internal/controller/action"
 	"sluice.dev/sluice/internal/controller/diagnose"
 	"sluice.dev/sluice/internal/controller/judge"
 	"sluice.dev/sluice/internal/controller/plan/wait"
@@ -51,7 +50,7 @@ func (s *State) BeforeOrAtCanary() bool { return s.Passed == 0 }
 // PassStop lets the release past the stop at which it stands. It may have the share of the next already.
 func (s *State) PassStop() {
 	s.Passed++
-	s.doubt, s.Watching, s.Promotion = nil, nil, nil
+	s.doubt, s.Watching, s.Promotion, s.Watched = nil, nil, nil, fleet.Watched{}
 	s.standAtStop()
 	s.sumUp()
 }
@@ -62,9 +61,7 @@ func (s *State) standAtStop() {
 		return
 	}
 	stop, _ := s.nextStop()
-	s.Memo.Watch = s.Memo.Watch.after(s.f, Place{s.Release, s.Pardons, stop.Percent}, s.BeforeOrAtCanary())
-	s.Checks = checksOf(s.f)
-	stood := s.Memo.Watch.Stood
+	stood := s.watch(stop)
 	if s.BeforeOrAtCanary() {
 		s.tryCanary(stood)
 	}
@@ -73,6 +70,24 @@ func (s *State) standAtStop() {
 	} else if stop.Manual && s.f.Record.Promoted <= s.Passed {
 		s.Promotion = unpromoted{stop}
 	}
+	s.Checks = checksOf(s.f, s.Watching == nil && s.Promotion == nil)
+}
+
+// watch returns for how long the release has been watched at its stop. A new leader goes on from what the last one saved.
+func (s *State) watch(stop fleet.Stage) time.Duration {
+	last, at := s.Memo.Watch, Place{s.Release, s.Pardons, stop.Percent}
+	here := fleet.Watched{Stop: stopName(stop), Pardons: s.Pardons, For: s.Watched.For}
+	if last.Counted == 0 && here == s.Watched {
+		last = Watch{At: at, Stood: here.For}
+	}
+	if unmonitored(s.f) {
+		last.Counted = s.f.Now
+	}
+	s.Memo.Watch, s.Watched = last.after(s.f, at, s.BeforeOrAtCanary()), fleet.Watched{}
+	if here.For = min(s.Memo.Watch.Stood.Truncate(timing.SaveWatch), stop.Watch); here.For > 0 && stop.Watch > timing.SaveWatch {
+		s.Watched = here
+	}
+	return s.Memo.Watch.Stood
 }
 
 // tryCanary doubts the canary for as long as more evidence is both needed and likely to come.
@@ -112,41 +127,6 @@ func (last Watch) after(f *diagnose.Fleet, at Place, canary bool) Watch {
 		w.Stood += min(f.Since(last.Counted), timing.PollSlow)
 	}
 	return w
-}
-
-// Checks is the state of rollout.checks at a stop.
-type Checks struct {
-	// Waiting closes checks_pass.
-	Waiting wait.Reason
-	// Actions has the URLs asked, if that is due.
-	Actions []action.Action
-}
-
-// Silent reports whether a check gives no answer.
-func (c Checks) Silent() bool {
-	_, silent := c.Waiting.(checkSilent)
-	return silent
-}
-
-// checksOf has the URLs asked, again and again. Only answers from after the last step count, and only while they are fresh.
-func checksOf(f *diagnose.Fleet) (c Checks) {
-	if len(f.Record.Spec.Rollout.Checks) == 0 || f.Confined {
-		return c
-	}
-	last := f.Checks
-	outdated := last.Asked < f.Settled || last.Asked == 0
-	if due := outdated || f.Since(last.Answered) >= timing.Recheck; due && last.Awaited == 0 && f.Moving == 0 {
-		c.Actions = []action.Action{{Kind: action.Check}}
-	}
-	switch {
-	case last.Silence != "":
-		c.Waiting = checkSilent{last.Silence}
-	case last.Doubt != "":
-		c.Waiting = checkFailed{last.Doubt}
-	case outdated, f.Since(last.Answered) >= timing.Evidence:
-		c.Waiting = checksAwaited{}
-	}
-	return c
 }
 
 // Stops lists the stops of the rollout for its operators. Nothing is decided by it. Samples says that requests are rehearsed first.

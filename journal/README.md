@@ -133,7 +133,7 @@ when it was written. [The manual](../README.md#documentation) describes the prod
 | [Rehearsing the past](rehearsing-the-past.md) |  |
 | [One trial for each schema](one-trial-for-each-schema.md) |  |
 | [Comparing a new release with the old one](comparison.md) |  |
-| [Stored samples](stored-samples.md) | [rules-for-the-comparison](rules-for-the-comparison.md) |
+| [Stored samples](stored-samples.md) | [rules-for-the-comparison](rules-for-the-comparison.md), [fewer-trials](fewer-trials.md), [beside-another-cell](beside-another-cell.md), [the-gates-last-rows](the-gates-last-rows.md) |
 | [Telling a difference from noise](comparison-noise.md) | [words-of-a-program](words-of-a-program.md) |
 | [Naming routes and keys without users' values](words-of-a-program.md) |  |
 | [A difference waits for a person](differences.md) |  |

@@ -92,7 +92,7 @@ A cache that a write fails to clear shows in no single event. Once in each set, 
 A read is `stale` if it answers after the write as the old release did before, and that now answers otherwise. Any difference after the write would have been simpler, but would hold a release again on the write's route when its read's had been accepted.
 It costs 21 trials for each route that writes. At first those were charged to the route, which cost it its other samples' turns. Sequences now share a tenth of a round's time, so a starved host runs only some.
 
-**Not built:** several cells at once. A sealed process lays calls, goroutines and attempts at the network to the one trial that is running, so that needs a kind of trial of its own. The canary is still the first to meet a race.
+**Not built** here, but [later](beside-another-cell.md): several cells at once. A sealed process lays calls, goroutines and attempts at the network to the one trial that is running, so that needs a kind of trial of its own. The canary is still the first to meet a race.
 
 ## The development set
 

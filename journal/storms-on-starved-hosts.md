@@ -61,7 +61,7 @@ In one run by an independent tester (a model), three fleets deployed at once on 
 A second try of a comparison ran at a node's priority (STORM7). We ran every try at the low one, and took that back. Beside the rule that [a shape without time holds the release](rules-for-the-comparison.md), it made sound releases wait.
 In a full run of the suite on a contended machine, each rollout of `TestEveryFaultOnMixedWork` took 34 to 102 s, and one waited for a person after 85 s. A TypeScript rollout missed its two minutes, probably for the same reason.
 With the priority back, the first two took 18 and 32 s, but that machine was quieter too. With shapes excused after the first try as well they took 19 and 28 s, so that rule stays.
-The allowance still admits one fleet's trials at a time on a host that is short of cores. The 200 fleets were not run again, and STORM7 stays open.
+The allowance still admits one fleet's trials at a time on a host that is short of cores. The 200 fleets were not run again, and STORM7 stayed open until [later tries got a share of the cores](fewer-trials.md).
 
 ## Quotas (SERVE84)
 

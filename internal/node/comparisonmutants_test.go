@@ -21,5 +21,7 @@ func TestAComparisonGoesWrongWithoutEachSafeguard(t *testing.T) {
 		{"no sample of a purged cell is inherited", "svc.hasJustPurged(b.Trial.Cell)", "false", "TestSamplesGoToACellsNextHolderUnlessThatHasJustPurgedIt"},
 		{"a route's name has only the program's words", "c.Vocabulary.BeginsPath(word)", "true", "TestARouteThatIsNamedAfterItsPathHasNoWordOfAUsers"},
 		{"a process that had no time to fetch its keys is no difference", "all[1].Primed <", "false && 0 <", "TestAProcessThatStalledAsItFetchedItsKeysIsNoDifference"},
+		{"no other sample stands for one that has differed", "s.DifferedFrom == 0 &&", "", "TestANodesOwnSampleStandsForAStoredOneOfItsShapeOnlyOnItsOwnState"},
+		{"a sample on a later state covers no stored one", "&& !r.trio.sample.outdated", "", "TestANodesOwnSampleStandsForAStoredOneOfItsShapeOnlyOnItsOwnState"},
 	})
 }

@@ -6,6 +6,7 @@ import (
 	"net"
 	"net/http"
 	"path/filepath"
+	"runtime"
 	"strconv"
 	"strings"
 	"sync"
@@ -37,6 +38,7 @@ type seal struct {
 	fleetID, addr string
 	ordered       time.Time
 	offline       bool
+	keepsPriority bool
 }
 
 func (p *seal) describe() host.Sealed {
@@ -99,13 +101,16 @@ func (s *Supervisor) sealOnce(ctx context.Context, o host.SealOrder) (*seal, err
 	if o.Offline && len(s.seals.matching(func(p *seal) bool { return p.offline && p.Serves() && p.fleetID != o.Config.FleetID })) > 0 {
 		return nil, refuse(host.StatusFullOfSealed, "host %s compares one preview at a time", s.config.Name)
 	}
+	if most := mostWithPriority(runtime.NumCPU(), s.vitals.lastQuota()); o.KeepPriority && !s.seals.admitsPriority(o.Config.FleetID, most) {
+		return nil, refuse(host.StatusFullOfSealed, "host %s gives a node's priority to the comparisons of %d of its fleets at a time", s.config.Name, most)
+	}
 	port, err := s.listen()
 	if err != nil {
 		return nil, err
 	}
 	home := filepath.Join(s.sealedDir(), name)
 	addr := net.JoinHostPort(s.config.Ports.Advertise, strconv.Itoa(port.Addr().(*net.TCPAddr).Port))
-	p := &seal{fleetID: o.Config.FleetID, ordered: time.Now(), addr: addr + "/" + name, offline: o.Offline}
+	p := &seal{fleetID: o.Config.FleetID, ordered: time.Now(), addr: addr + "/" + name, offline: o.Offline, keepsPriority: o.KeepPriority}
 	allowance := allowanceFor(o.Config.Limits)
 	allowance.KeepPriority = o.KeepPriority
 	p.Process, err = sealed.Start(s.ctx, sealed.Spec{
@@ -117,6 +122,24 @@ func (s *Supervisor) sealOnce(ctx context.Context, o host.SealOrder) (*seal, err
 		s.seals.add(name, p)
 	}
 	return p, err
+}
+
+// mostWithPriority is how many fleets may have sealed processes at a node's priority. A set runs one trial at a time, and so needs one core.
+func mostWithPriority(cores int, quota float64) int {
+	if quota > 0 {
+		cores = min(cores, int(quota))
+	}
+	return max(cores/2, 1)
+}
+
+func (s *seals) admitsPriority(fleetID string, most int) bool {
+	fleets := map[string]bool{}
+	for _, p := range s.matching(func(p *seal) bool { return p.keepsPriority }) {
+		if exit, _ := p.Exit(); exit == "" {
+			fleets[p.fleetID] = true
+		}
+	}
+	return fleets[fleetID] || len(fleets) < most
 }
 
 // ofPreview returns the process of a preview that listens at an address, or nil.

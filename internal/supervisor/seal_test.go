@@ -335,3 +335,28 @@ func TestATwinStartsAfreshAndEndsWithItsCallerOrItsProcess(t *testing.T) {
 		t.Errorf("%v is left", listDir(h.running.sealedDir()))
 	}
 }
+
+func TestOnlyHalfOfAHostsCoresGoToSealedProcessesAtANodesPriority(t *testing.T) {
+	for _, c := range []struct {
+		cores int
+		quota float64
+		want  int
+	}{{1, 0, 1}, {3, 0, 1}, {8, 0, 4}, {32, 0.6, 1}, {32, 4, 2}} {
+		if got := mostWithPriority(c.cores, c.quota); got != c.want {
+			t.Errorf("%+v: got %d", c, got)
+		}
+	}
+	h := sealingHost(t)
+	for name, keeps := range map[string]bool{"first": true, "low": false} {
+		order := h.sealOrder(name)
+		order.KeepPriority, order.Config.FleetID = keeps, name
+		h.seal(order)
+	}
+	if !h.running.seals.admitsPriority("first", 1) || h.running.seals.admitsPriority("low", 1) || !h.running.seals.admitsPriority("low", 2) {
+		t.Error("one place is not the first fleet's alone")
+	}
+	h.running.seals.drop(errUnwanted, func(p *seal) bool { return p.fleetID == "first" })
+	if !h.running.seals.admitsPriority("low", 1) {
+		t.Error("its place has not come free")
+	}
+}

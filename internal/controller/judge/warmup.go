@@ -13,9 +13,6 @@ import (
 // Every new process of an app may fail for some seconds, as while it fills a cache. The old release's nodes are past that, so
 // a young node is compared with what they did at its age. Its failures until then prove nothing, either way.
 
-// warmUpMargin is how many times the old release's warm-up a new node may take.
-const warmUpMargin = 2
-
 // warmUp follows that of both releases.
 type warmUp struct {
 	// old has that of each node of the old release, and usual is the upper quartile of those.
@@ -55,7 +52,7 @@ func (t *Trial) WarmUp() time.Duration {
 	if t == nil {
 		return 0
 	}
-	return warmUpMargin * t.warmUp.usual
+	return evidence.WarmUpAfter(t.warmUp.usual)
 }
 
 // youth is a node of the new release that may be warming up.

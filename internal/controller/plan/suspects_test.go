@@ -20,7 +20,7 @@ func TestTheNextReleaseInheritsTheRoutesOfOneThatIsHeld(t *testing.T) {
 	s.save()
 	s.Record.Releases = append(s.Record.Releases, fleet.Release{Number: 3, Digest: "program3"})
 	s.save()
-	if r := s.Record.Progress.Rollout; r.Release != 3 || !slices.Equal(r.Suspects, []string{"GET /cart"}) {
+	if r := s.Record.Progress.Rollout; r.Release != 3 || !slices.Equal(r.Suspects, []string{"GET /cart", "GET /cart" + fleet.WhenServed}) {
 		t.Errorf("got %+v", r)
 	}
 }
@@ -47,7 +47,7 @@ func TestARouteThatDiffersIsSavedBeforeTheComparisonEnds(t *testing.T) {
 			holder.Asked, holder.Report.Comparison = s.Now, &control.Comparison{Set: order.Set, Began: true, Comparing: true, Findings: found}
 		}
 	}
-	if r := s.Record.Progress.Rollout; r.Comparison != nil || !slices.Equal(r.Suspects, []string{"GET /cart"}) {
+	if r := s.Record.Progress.Rollout; r.Comparison != nil || !slices.Equal(r.Suspects, []string{"GET /cart", "GET /cart" + fleet.WhenServed}) {
 		t.Errorf("got %+v", r)
 	}
 }

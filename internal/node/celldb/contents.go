@@ -84,12 +84,13 @@ func (s *Session) EachRow(table string, columns []string, each func(Row)) error 
 }
 
 // Measure returns how many statements ran during f, and how many steps SQLite's virtual machine took in them.
-// A statement's steps include those of its earlier runs that were not measured.
-func (s *Session) Measure(f func()) (statements, steps int64, err error) {
+// A statement's steps include those of its earlier runs that were not measured. afterEach is called as each ends.
+func (s *Session) Measure(f, afterEach func()) (statements, steps int64, err error) {
 	err = s.use(func(c *conn) error {
 		return c.raw.Trace(sqlite3.TRACE_PROFILE, func(_ sqlite3.TraceEvent, statement, _ any) error {
 			statements++
 			steps += int64(statement.(*sqlite3.Stmt).Status(sqlite3.STMTSTATUS_VM_STEP, true))
+			afterEach()
 			return nil
 		})
 	})

@@ -26,6 +26,9 @@ func (t *trio) open(ctx context.Context) error {
 		return err
 	}
 	t.round.with(func(found *control.Comparison) { found.Began = true })
+	if err := t.awaitNetworkTime(ctx); err != nil {
+		return err
+	}
 	var reads []*sample
 	primes := true
 	if t.round.service.kernel.App.Has(app.OnAdmit) { // All three must get the same reads, and so from one holder.

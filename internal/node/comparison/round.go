@@ -6,6 +6,7 @@ import (
 	"maps"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"sluice.dev/sluice/internal/base/clock"
@@ -37,6 +38,8 @@ type round struct {
 	ordered, began, until time.Time
 	// lingered is when a goroutine last kept it from ending early.
 	lingered time.Time
+	// warmUp is how long the processes may fail before that counts.
+	warmUp time.Duration
 	// spent is as of this holder's last turn.
 	spent ledger
 	// unsettled has the samples of the doubts that earlier rounds have left, until they are taken.
@@ -47,6 +50,8 @@ type round struct {
 	hasHugeCell bool
 	// known adds the round's findings to the order's.
 	known compare.Findings
+	// shared has the shapes of the latest order, until spent has them.
+	shared atomic.Pointer[[]uint32]
 
 	mu    sync.Mutex
 	found control.Comparison
@@ -72,7 +77,8 @@ func startRound(svc *Service, order control.ComparisonOrder, last *round) *round
 		r.ordered, r.found.Began, r.found.Findings = last.ordered, last.found.Began, last.report().Findings
 		r.found.Shapes, r.found.Stored = slices.Clip(last.found.Shapes), maps.Clone(last.found.Stored)
 	}
-	r.known = compare.Findings{}
+	r.found.WarmUp = svc.kernel.Evidence.WarmUp()
+	r.warmUp, r.known = max(order.WarmUp, evidence.WarmUpAfter(r.found.WarmUp)), compare.Findings{}
 	r.known.Add(order.Earlier)
 	r.known.Add(r.found.Findings)
 	resumes := len(order.Settled)+len(r.found.Findings) > 0
@@ -90,7 +96,7 @@ func startRound(svc *Service, order control.ComparisonOrder, last *round) *round
 			<-last.ended
 		}
 		err := r.work(ctx)
-		r.trio, r.unsettled = nil, nil // They have the names of cells, which may be purged.
+		r.trio, r.unsettled = nil, nil                                    // They have the names of cells, which may be purged.
 		r.with(func(found *control.Comparison) {
 			r.stopped = ctx.Err() != nil
 			found.Comparing, found.Broken = r.stopped, err != nil && !r.stopped
@@ -137,6 +143,9 @@ func (r *round) work(ctx context.Context) (err error) {
 	if err := r.trio.open(ctx); err != nil {
 		return err
 	}
+	if err := r.trio.warmUp(ctx); err != nil {
+		return err
+	}
 	ctx, cancel := context.WithTimeoutCause(ctx, r.order.For+r.order.Extra+patience, errOverdue)
 	defer cancel()
 	// A slow start comes out of the round's time, but leaves it at least half.
@@ -150,12 +159,14 @@ func (r *round) work(ctx context.Context) (err error) {
 		if err == nil {
 			r.noteUnsampled()
 		}
+		r.noteCovered()
 	}()
 	// Safeguard: each shape of request is tried.
 	r.service.samples.require(func(s *sample) bool { return s.served != "" })
 	r.sampleCells(ctx)
 	r.oweAll()
 	for {
+		r.takeShared()
 		late := time.Since(r.until)
 		if late >= r.shapeTime() {
 			r.giveUpShapes()
@@ -232,6 +243,7 @@ func (r *round) noteUnsampled() {
 
 // next returns nil if no sample is to be tried now.
 func (r *round) next() *sample {
+	r.takeShared()
 	late := time.Since(r.until)
 	if late >= overtime+r.order.Extra {
 		return nil
@@ -265,14 +277,19 @@ func (r *round) takeTurn(ctx context.Context) (err error) {
 		}
 		began := time.Now()
 		cellBytes, skip, err := r.trio.compare(ctx, next)
-		// A sequence must not cost a route the turns of its other samples.
-		began = began.Add(r.trio.inSequence)
-		r.charge(turn.Spent, time.Now().Add(-r.trio.inSequence), sequencing)
+		// A probe must not cost a route the turns of its other samples.
+		began = began.Add(r.trio.inProbes)
+		r.charge(turn.Spent, time.Now().Add(-r.trio.inProbes), probing)
 		if own := account(next.route, next.served); err == nil && !skip.SaysNothing() { // Otherwise the route has yet to have its trial.
 			if r.spent[own] == 0 && began.Before(r.until) { // A slow route's first trial must not use up the others' time.
 				r.until = r.until.Add(max(time.Since(began)-max(r.order.For/4, overtime), 0))
 			}
-			r.charge(turn.Spent, began, own, r.noteShape(next))
+			shape := shapeOf(next.route, next.sort)
+			r.charge(turn.Spent, began, own, r.noteShape(shape))
+			// Safeguard: a sample on a later state covers no stored one.
+			if r.trio.compared && next.stored == nil && !r.trio.sample.outdated {
+				r.charge(turn.Spent, began, r.noteShape(covered(shape)))
+			}
 		} else if errors.Is(context.Cause(ctx), errOverdue) {
 			r.noteCutOff(next)
 		}

@@ -169,18 +169,23 @@ type sort struct {
 	taken int
 	// due is the account of its shape, if the present round must try that.
 	due string
+	// stored is one of its samples, if those are stored.
+	stored *stored.Stored
 }
 
 func (so *sort) isWaiting() bool {
 	return slices.ContainsFunc(so.slots, func(s slot) bool { return !s.taken })
 }
 
-// rank is least for the sort that is next in its route.
+// rank is least for the sort that is next in its route. The node's own may cover a stored one.
 func (so *sort) rank(spent ledger) int {
-	if so.isDue(spent) {
+	switch {
+	case !so.isDue(spent):
+		return so.taken
+	case so.stored != nil:
 		return -1
 	}
-	return so.taken
+	return -2
 }
 
 // spare returns the slot that a cell's new sample should have, which is one past the last if there is room, or -1.

@@ -5,7 +5,6 @@ import (
 	"context"
 	"slices"
 	"strings"
-	"time"
 
 	"sluice.dev/sluice/internal/node/question"
 	"sluice.dev/sluice/internal/node/request"
@@ -17,14 +16,8 @@ import (
 // A cache that a write fails to clear shows in no single event. So once in each set, each route that writes is run between some reads,
 // in each process. A read is stale if it answers after the write as the old release did before it, and that now answers otherwise.
 
-const (
-	// sequenceReads is how many routes are read around a write.
-	sequenceReads = 3
-	// sequenced, with a route's name after it, is the ledger's account which says that the route has had its sequence.
-	sequenced = "(sequenced) "
-	// sequencing is the account of all sequences. No more begin once they have had a tenth of a round's time.
-	sequencing = "(sequencing)"
-)
+// sequenceReads is how many routes are read around a write.
+const sequenceReads = 3
 
 // readsAround returns requests of other routes in the name of a write, those whose paths begin as its own does first.
 func (all *samples) readsAround(write *sample) (found []sample) {
@@ -52,39 +45,16 @@ func (all *samples) readsAround(write *sample) (found []sample) {
 	return found
 }
 
-// planSequence returns the reads that a sample is to be run between, if any, given its first runs.
-func (p *replay) planSequence(ctx context.Context, all results, seen compare.Observation) ([]sample, error) {
-	s := p.sample
-	wrote := all[0].Wrote != nil && all[1].Wrote != nil && request.IsClients(s.trial.Request)
-	if !wrote || !seen.Compared || seen.Differing() != nil || p.inTwins || all[1].Omitted || len(s.trial.File) > smallCellBytes || p.round.spent[sequenced+s.route] > 0 {
-		return nil, nil
+// planSequence returns nil unless the sample is to be run between reads, given its first runs.
+func (p *replay) planSequence(all results) probeFunc {
+	if all[0].Wrote == nil || all[1].Wrote == nil || !request.IsClients(p.sample.trial.Request) {
+		return nil
 	}
-	reads := p.round.service.samples.readsAround(s)
-	if reads == nil || p.round.spent[sequencing] > (p.round.order.For+p.round.order.Extra)/10 {
-		return nil, nil
+	reads := p.round.service.samples.readsAround(p.sample)
+	if reads == nil {
+		return nil
 	}
-	return reads, p.tellSet(ctx, sequenced+s.route)
-}
-
-// compareSequence counts only what fresh processes show too, since the set's may remember other states of the cell.
-func (p *replay) compareSequence(ctx context.Context, reads []sample, shown map[compare.Spot]bool) (compare.Observation, error) {
-	defer func(began time.Time) { p.inSequence += time.Since(began) }(time.Now())
-	seen, err := p.runSequence(ctx, p.trio, reads)
-	if err != nil || !slices.ContainsFunc(seen.Differing(), func(at compare.Spot) bool { return !shown[at] }) {
-		return seen, err
-	}
-	ctx, end := context.WithCancel(ctx)
-	defer end()
-	if fresh, err := p.twins(ctx); err == nil {
-		fresh.answers = p.answers
-		if confirmed, err := p.runSequence(ctx, fresh, reads); err == nil {
-			seen = confirmed
-		}
-	}
-	for _, at := range seen.Differing() {
-		shown[at] = true
-	}
-	return seen, nil
+	return func(ctx context.Context, on *trio) (compare.Observation, error) { return p.runSequence(ctx, on, reads) }
 }
 
 func (p *replay) runSequence(ctx context.Context, on *trio, reads []sample) (seen compare.Observation, err error) {

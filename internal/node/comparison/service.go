@@ -78,6 +78,7 @@ func (svc *Service) Obey(order *control.ComparisonOrder) *control.Comparison {
 		svc.samples.setStored(order.Stored)
 		svc.round = startRound(svc, *order, last)
 	}
+	svc.round.share(order.Shapes)
 	return svc.round.report()
 }
 

@@ -10,6 +10,7 @@ import (
 
 	"sluice.dev/sluice/internal/protocol/control"
 	"sluice.dev/sluice/internal/protocol/evidence"
+	stored "sluice.dev/sluice/internal/protocol/samples"
 )
 
 // Most faults show in only one shape of request, such as a second page or an empty cart. So a set is to try each shape that its holders had
@@ -18,8 +19,19 @@ import (
 // migratedCells is how many shapes the samples of migrations have, however large the fleet. Large cells have one more for each size.
 const migratedCells = 64
 
-// shapeOf is equal for the sorts of all holders that differ only in the size of their cells.
+// Up to fineSizes bits of length, a body that doubles may well have another form. Beyond, it only has more of the same, and a shape spans coarseSizes doublings.
+const fineSizes, coarseSizes = 10, 4
+
+func roughly(size uint8) uint8 {
+	if size <= fineSizes {
+		return size
+	}
+	return fineSizes + 1 + (size-fineSizes-1)/coarseSizes
+}
+
+// shapeOf is equal for the sorts of all holders that differ only in the size of their cells, or a little in that of long bodies.
 func shapeOf(route string, key sortKey) uint32 {
+	key.body, key.answer = roughly(key.body), roughly(key.answer)
 	if key.cell = 0; key.migratesLarge() {
 		key.parameters = 0
 	} else if route == migrationsRoute {
@@ -30,6 +42,27 @@ func shapeOf(route string, key sortKey) uint32 {
 
 // shapeAccount is a shape's in the ledger.
 func shapeAccount(shape uint32) string { return "(shape) " + strconv.FormatUint(uint64(shape), 36) }
+
+// covered returns what counts as a shape that has been tried, once some other has been compared on a node's own sample,
+// in the very state that its event found. A stored sample of that would show no more.
+func covered(shape uint32) uint32 { return ^shape }
+
+// isCovered reports that of a stored sample, which may be nil. One that has differed stands for more than its shape.
+func isCovered(s *stored.Stored, spent ledger) bool {
+	// Safeguard: no other sample stands for one that has differed.
+	return s != nil && s.DifferedFrom == 0 && spent[shapeAccount(covered(s.Shape))] > 0
+}
+
+// noteCovered reports such stored samples as if they had counted.
+func (r *round) noteCovered() {
+	r.with(func(found *control.Comparison) {
+		for _, s := range r.order.Stored {
+			if isCovered(&s, r.spent) {
+				found.Stored[s.Object] = true
+			}
+		}
+	})
+}
 
 // require makes the shapes of the wanted samples due. Large cells have a budget of their own, so only the migration of one of each size is due.
 func (all *samples) require(wanted func(*sample) bool) {
@@ -47,7 +80,9 @@ func (all *samples) require(wanted func(*sample) bool) {
 }
 
 // isDue reports whether the sort's shape has yet to have a trial that it must have.
-func (so *sort) isDue(spent ledger) bool { return so.due != "" && spent[so.due] == 0 }
+func (so *sort) isDue(spent ledger) bool {
+	return so.due != "" && spent[so.due] == 0 && !isCovered(so.stored, spent)
+}
 
 // isDue reports that of a sample's sort.
 func (all *samples) isDue(s *sample, spent ledger) bool {
@@ -82,9 +117,21 @@ func (r *round) giveUpShapes() {
 	r.with(func(found *control.Comparison) { found.Hurried = append(found.Hurried, left...) })
 }
 
-// noteShape reports that a sample's has been tried, unless the set knew, and returns its account.
-func (r *round) noteShape(s *sample) string {
-	shape := shapeOf(s.route, s.sort)
+// share takes those that any holder has tried, as the latest order has them.
+func (r *round) share(shapes []uint32) { r.shared.Store(&shapes) }
+
+// takeShared enters those in the ledger.
+func (r *round) takeShared() {
+	if shapes := r.shared.Swap(nil); shapes != nil {
+		for _, shape := range *shapes {
+			account := shapeAccount(shape)
+			r.spent[account] = max(r.spent[account], time.Nanosecond)
+		}
+	}
+}
+
+// noteShape reports that one has been tried, unless the set knew, and returns its account.
+func (r *round) noteShape(shape uint32) string {
 	if r.spent[shapeAccount(shape)] == 0 {
 		r.with(func(found *control.Comparison) { found.Shapes = append(found.Shapes, shape) })
 	}

@@ -6,6 +6,8 @@ import (
 	"maps"
 	"net/http"
 	"slices"
+	"strconv"
+	"strings"
 	"testing"
 	"time"
 
@@ -192,5 +194,46 @@ func TestASampleRunsOnTheAnswersThatItsRealEventHad(t *testing.T) {
 	found := await(th, lastMoments(th, app, app), ended)
 	if len(found.Owed) > 0 || found.Findings.Gaps() != nil {
 		t.Errorf("it owes %q, and has the gaps %v", found.Owed, found.Findings.Gaps())
+	}
+}
+
+func TestLongBodiesOfAboutOneSizeHaveOneShape(t *testing.T) {
+	app := answering(func(r *http.Request) string { return strings.Repeat(" ", 1<<Must(strconv.Atoi(r.URL.Path[1:]))) })
+	th := NewTheatre(t, app, keepingSamples)
+	for bits := 8; bits < 18; bits++ {
+		th.Must(http.MethodGet, CellName(bits), fmt.Sprint("/", bits), "")
+	}
+	Eventually(t, "the requests are samples", func() bool { return len(th.Old.Comparison.SampledCells()) == 10 })
+	if got := await(th, lastMoments(th, app, app), ended).Findings["GET /"].Compared; got != 4 {
+		t.Errorf("it has compared %d samples, and not those of 256 and 512 bytes, one from 1 KiB and one from 16 KiB", got)
+	}
+}
+
+func TestAShapeThatAnotherSetHasTriedMeanwhileIsNotDue(t *testing.T) {
+	began, goOn := make(chan struct{}, 1), make(chan struct{})
+	app := answering(saying("1"))
+	waiting := answering(func(*http.Request) string {
+		select {
+		case began <- struct{}{}:
+		default:
+		}
+		<-goOn
+		return "1"
+	})
+	th := NewTheatre(t, app, keepingSamples)
+	const shapes = 20
+	for i := range shapes {
+		th.Must(http.MethodGet, CellName(i), fmt.Sprint("/?p", i), "")
+	}
+	Eventually(t, "the requests are samples", func() bool { return len(th.Old.Comparison.SampledCells()) == shapes })
+	others := await(th, lastMoments(th, app, app), ended).Shapes
+	order := lastMoments(th, waiting, waiting)
+	th.Old.Comparison.Obey(&order)
+	<-began
+	order.Shapes = others
+	th.Old.Comparison.Obey(&order)
+	close(goOn)
+	if found := await(th, order, ended); found.Findings["GET /"].Compared > 2 || found.Hurried != nil {
+		t.Errorf("it has compared %d samples, and was hurried on %q", found.Findings["GET /"].Compared, found.Hurried)
 	}
 }

@@ -137,6 +137,6 @@ func (all *samples) setStored(list []stored.Stored) {
 	for _, entry := range list {
 		s := listed(entry)
 		so := all.routeOf(s.route).sortOf(s.route, s.sort)
-		so.slots = append(so.slots, slot{sample: s})
+		so.slots, so.stored = append(so.slots, slot{sample: s}), s.stored
 	}
 }

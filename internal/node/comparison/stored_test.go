@@ -199,3 +199,30 @@ func TestAPurgeEndsTheUploadOfItsCellsSample(t *testing.T) {
 		t.Errorf("it still offers %+v", offers)
 	}
 }
+
+func TestANodesOwnSampleStandsForAStoredOneOfItsShapeOnlyOnItsOwnState(t *testing.T) {
+	t.Parallel()
+	for name, c := range map[string]struct {
+		differed, moved bool
+		compared        int
+	}{"it is as good": {compared: 1}, "the stored one has differed": {differed: true, compared: 2}, "it meets a later state": {moved: true, compared: 2}} {
+		t.Run(name, func(t *testing.T) {
+			store, app := bucket.NewMemory(), answering(saying("1"))
+			th := storingIn(t, store, app)
+			th.Must(http.MethodGet, "ada", "/", "")
+			order := lastMoments(th, app, app)
+			if order.Stored = storeAll(th, 1); c.differed {
+				order.Stored[0].DifferedFrom = 1
+			}
+			if c.moved {
+				next := th.Start(1, app)
+				next.Comparison.Store = th.Old.Comparison.Store
+				Check(th.HandOff(next))
+				Eventually(t, "the sample has come", func() bool { return next.Comparison.SampledCells()["ada"] })
+			}
+			if found := await(th, order, ended); found.Findings["GET /"].Compared != c.compared || !found.Stored[order.Stored[0].Object] {
+				t.Errorf("it has compared %d samples, and says %v of the stored one", found.Findings["GET /"].Compared, found.Stored)
+			}
+		})
+	}
+}

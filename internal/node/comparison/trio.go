@@ -36,8 +36,10 @@ type trio struct {
 	// sample is the present one, with its trial. observed has its runs that were last counted.
 	sample   *sample
 	observed results
-	// inSequence is the time that it has spent between reads.
-	inSequence time.Duration
+	// compared says that its first runs were.
+	compared bool
+	// inProbes is the time that it has spent in those.
+	inProbes time.Duration
 }
 
 func newTrio(r *round) *trio {
@@ -79,7 +81,7 @@ func (t *trio) settle(
 		return compare.NoTime, err
 	}
 	known, doubts, streaks := t.round.known, &t.round.service.doubts, new(compare.Streaks)
-	first = streaks.Mark(first)
+	first, t.compared = streaks.Mark(first), first.Compared
 	d := doubt{sample: kept, route: route, first: first, spots: known.Note(route, first)}
 	// Safeguard: a doubt outlasts its round.
 	for _, earlier := range doubts.openIn(known) {
@@ -143,7 +145,7 @@ func (t *trio) compare(ctx context.Context, kept *sample) (cellBytes int, skip c
 		s, unfetched = *kept, compare.NoSample
 	}
 	t.sample, t.observed, t.answers = &s, results{}, s.answers(t.round.service.Ask)
-	t.inSequence = 0
+	t.compared, t.inProbes = false, 0
 	switch {
 	case unfetched != "":
 		skip, err = t.settle(kept, kept.shownRoute(), kept.served, func() (compare.Observation, error) {
@@ -173,7 +175,7 @@ func (t *trio) compareEvent(ctx context.Context, kept *sample, s sample) (cellBy
 	s.trial.Route = route
 	reads := t.round.service.samples.reads(s.trial.Cell, sequelReads)
 	var last results
-	var around []sample
+	var probes []probe
 	shown, replay := map[compare.Spot]bool{}, replay{trio: t, sample: &s, callers: callers, words: t.words.of(ctx, s.trial)}
 	t.sample = &s // It may come to borrow credentials.
 	defer t.noteLatest(kept)
@@ -198,7 +200,7 @@ func (t *trio) compareEvent(ctx context.Context, kept *sample, s sample) (cellBy
 			if all, seen, err = replay.repeat(ctx, all, seen); err != nil {
 				return seen, err
 			}
-			if around, err = replay.planSequence(ctx, all, seen); err != nil {
+			if probes, err = replay.planProbes(ctx, all, seen); err != nil {
 				return seen, err
 			}
 		}
@@ -213,14 +215,12 @@ func (t *trio) compareEvent(ctx context.Context, kept *sample, s sample) (cellBy
 			return compare.Observation{}, nil
 		}
 		back, err := t.wayBack(ctx, s.trial, t.sequels(s.trial, all, reads), all)
-		if err != nil || around == nil {
-			return seen.With(back), err
+		if err != nil {
+			return seen, err
 		}
-		stale, err := replay.compareSequence(ctx, around, shown)
-		if stale.Differing() == nil {
-			around = nil
-		}
-		return seen.With(back).With(stale), err
+		var more compare.Observation
+		more, probes, err = replay.runProbes(ctx, probes, shown)
+		return seen.With(back).With(more), err
 	}, func(spots []compare.Spot) ([]compare.Spot, error) { return replay.seeded(ctx, spots) })
 	if s.wrote && (skipped == compare.Untested || skipped == compare.Unrepeatable || last[1].Ending != "" && last[1].Ending != s.served && !last[1].ReachedOut) {
 		t.round.service.samples.mark(kept, func(s *slot) { s.spent = true })

@@ -41,15 +41,16 @@ type Parcel struct {
 	Stamped int64
 	// Hastened says that a new release has cut short the letters' wait after a failure. It travels in HastenedHeader.
 	Hastened bool
-	// Retried says that the first letter has failed before. It travels in RetriedHeader.
-	Retried bool
+	// Inherited says that another process has posted the letters, perhaps of another release. It travels in InheritedHeader.
+	Inherited bool
 }
 
 // These travel beside the body.
 const (
 	StampedHeader  = "Sluice-Stamped"
 	HastenedHeader = "Sluice-Hastened"
-	RetriedHeader  = "Sluice-Retried"
+	// InheritedHeader has the name under which a node of 0.5.0 knows letters that do not count against their sender.
+	InheritedHeader = "Sluice-Retried"
 	// ReleaseHeader has the release of the node that sends the parcel.
 	ReleaseHeader = "Sluice-Release"
 )
@@ -62,17 +63,17 @@ func (p Parcel) header(release int) http.Header {
 	if p.Hastened {
 		h.Set(HastenedHeader, "true")
 	}
-	if p.Retried {
-		h.Set(RetriedHeader, "true")
+	if p.Inherited {
+		h.Set(InheritedHeader, "true")
 	}
 	return h
 }
 
 // Blame says which release a parcel with that header is evidence on, at a node of some release. It returns zero for none.
-// A later release's node may retry a letter that an earlier release posted, so only first tries count against the sender.
+// A later release's node may deliver a letter that an earlier release posted, so only those that it has posted itself count against the sender.
 func Blame(h http.Header, receiver int) (release int) {
 	sender, _ := strconv.Atoi(h.Get(ReleaseHeader))
-	if h.Get(HastenedHeader) != "" || sender > receiver && h.Get(RetriedHeader) != "" {
+	if h.Get(HastenedHeader) != "" || sender > receiver && h.Get(InheritedHeader) != "" {
 		return 0
 	}
 	return max(sender, receiver)

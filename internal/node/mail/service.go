@@ -101,6 +101,8 @@ type flight struct {
 	to      maildb.Recipient
 	letters []maildb.Letter
 	weight  int
+	// ownPost says that this process has posted them.
+	ownPost bool
 	// stamped, tenure and voided are as the transaction that read the letters found them.
 	stamped int64
 	tenure  context.Context
@@ -128,7 +130,7 @@ func (c *carrier) run() {
 				if err := kernel.Prove(s.kernel.Context(), proof); err != nil {
 					f.Reason = err.Error()
 				} else {
-					parcel := delivery.Parcel{From: c.cell, Items: f.letters, Stamped: f.stamped, Hastened: f.to.Hastened, Retried: f.to.Failures > 0}
+					parcel := delivery.Parcel{From: c.cell, Items: f.letters, Stamped: f.stamped, Hastened: f.to.Hastened, Inherited: !f.ownPost}
 					f.Receipt = s.sender.Send(s.kernel.Context(), f.to.Name, link.Mail, parcel, w)
 				}
 				s.bytes.Add(-int64(f.weight))
@@ -216,6 +218,9 @@ func (c *carrier) dispatch(call *kernel.Call, landed []*flight, flying map[strin
 	for i := 0; i < min(len(due), maxFlights-len(flying)) && room > 0 && err == nil; i++ {
 		f := &flight{to: due[i], stamped: call.View.Stamped(), tenure: call.View.Tenure(), voided: voided}
 		f.letters, f.weight, err = maildb.OutboxOf(call.DB).Letters(f.to.Name, min(room, delivery.ParcelWeight))
+		if err == nil && len(f.letters) > 0 {
+			f.ownPost, err = maildb.OutboxOf(call.DB).PostedBy(c.mail.post.process, f.to.Name, f.letters[0].Postmark)
+		}
 		f.weight += sched.RequestBytes
 		flights, room = append(flights, f), room-f.weight
 	}

@@ -77,6 +77,8 @@ type Trial struct {
 	Answers []question.Exchange
 	// Desk, if set, names where the run waits for the answer to any other question.
 	Desk string
+	// Neighbour, if set, runs beside a Replay. What comes of that is dropped.
+	Neighbour *Neighbour
 }
 
 // Caller is what a request takes with it from App.Admit.
@@ -98,6 +100,8 @@ type Result struct {
 	Lags bool
 	// SQLLags says so of SQLite, and CanWait that the process knows Trial.Desk. Neither is set by a program of 0.5.0.
 	SQLLags, CanWait bool
+	// TakesNeighbour says that it knows Trial.Neighbour.
+	TakesNeighbour bool
 	// Columns are those that the outcome is in, and Migrations is how many the release has.
 	Columns    celldb.Columns
 	Migrations int

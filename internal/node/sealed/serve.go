@@ -144,13 +144,19 @@ func (s *server) try(ctx context.Context, t Trial) (result Result, _ error) {
 		defer stop()
 		s.trail.follow(ctx, t.Route, func(ctx context.Context) { result = s.perform(ctx, t) })
 		if t.Task != Migrate && t.Task != Admit {
-			result.Met = s.met[t.Cell] || s.callers[t.Caller.Name]
-			s.met[t.Cell], s.callers[t.Caller.Name] = true, t.Caller.Name != ""
+			result.Met = s.noteMet(t.Cell, t.Caller)
 		}
 	}
-	result.Lags, result.SQLLags, result.CanWait = lag.taken.Load(), true, true
+	result.Lags, result.SQLLags, result.CanWait, result.TakesNeighbour = lag.taken.Load(), true, true, true
 	result.Calls, result.ReachedOut, result.Primed = calls.end(), result.ReachedOut || calls.withheld.Load(), s.primed
 	return result, nil
+}
+
+// noteMet reports whether the process had run an event of the cell or of the caller before.
+func (s *server) noteMet(cell string, caller Caller) (before bool) {
+	before = s.met[cell] || s.callers[caller.Name]
+	s.met[cell], s.callers[caller.Name] = true, caller.Name != ""
+	return before
 }
 
 func (s *server) leftovers(context.Context, bool) (map[string]int, error) {

@@ -30,15 +30,29 @@ type run struct {
 	cell   *cell
 	held   *sched.Reservation
 
+	// pace is nil unless the run has another beside it.
+	pace *pace
+
 	asked effects
 	// tasks are those that the event has started.
 	tasks []app.Closure
 }
 
 func (s *server) perform(ctx context.Context, t Trial) (result Result) {
-	t.Patience = min(t.Patience, s.program.HandlerTime())
 	s.program.Pool.SetLag(t.Lag)
-	r := &run{Trial: t, cell: &cell{ctx: ctx, name: t.Cell, age: t.Age, file: t.File}, held: s.memory.Reserve()}
+	if s.last = nil; t.Neighbour != nil {
+		return s.performTogether(ctx, t)
+	}
+	result, r := s.performAt(ctx, t, nil)
+	if len(r.tasks) > 0 {
+		s.last = r
+	}
+	return result
+}
+
+func (s *server) performAt(ctx context.Context, t Trial, pace *pace) (result Result, r *run) {
+	t.Patience = min(t.Patience, s.program.HandlerTime())
+	r = &run{Trial: t, pace: pace, cell: &cell{ctx: ctx, name: t.Cell, age: t.Age, file: t.File}, held: s.memory.Reserve()}
 	defer r.held.Release()
 	open := new(openQuestions)
 	answers := question.NewTranscript(t.Answers, s.desks.sourceFor(ctx, t, open))
@@ -63,11 +77,8 @@ func (s *server) perform(ctx context.Context, t Trial) (result Result) {
 	case err != nil:
 		result.Outcome = compare.Outcome{Ending: compare.Fails}
 	}
-	if s.last = nil; len(r.tasks) > 0 {
-		s.last = r
-	}
 	result.Migrations, result.Answered, result.Questions = len(s.program.App.Migrations), answers.Used(), open.list()
-	return result
+	return result, r
 }
 
 func (r *run) admit(result *Result) error {
@@ -148,7 +159,8 @@ func (r *run) handle(result *Result) error {
 	var standing []app.Effect
 	result.Wrote, err = r.transact(r.Patience, func(c *kernel.Call) (err error) {
 		var failure, unread error
-		work.Statements, work.Steps, err = c.DB.Measure(func() { answer, failure = event(c) })
+		r.pace.begin()
+		work.Statements, work.Steps, err = c.DB.Measure(func() { answer, failure = event(c) }, r.pace.step)
 		standing, unread = r.asked.take(c) // Also after a failure, since a handler may have to run twice.
 		return errors.Join(failure, err, unread)
 	})

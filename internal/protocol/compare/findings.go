@@ -32,6 +32,8 @@ const (
 	NoWayBack Kind = "no way back"
 	// Stale is a read that answers after a write as it did before, where the old release's answer changes.
 	Stale Kind = "stale"
+	// Race is any difference that shows only while another cell's event runs in the same process.
+	Race Kind = "race"
 	// LeftBehind is a goroutine that still runs seconds after its event, or memory that each event keeps.
 	LeftBehind Kind = "left behind"
 	// Exits is a process that has ended, or has not started, while those of the old release run.

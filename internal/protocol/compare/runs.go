@@ -233,3 +233,17 @@ func (r Runs) Staleness(event string, before Runs, words Words) (o Observation) 
 	}
 	return o
 }
+
+// Races takes the runs of an event that has had another cell's beside it. What varies when it runs alone is left out.
+func (r Runs) Races(alone Observation, words Words) (o Observation) {
+	if r.Old.ReachedOut || r.New.ReachedOut || r.Again.ReachedOut {
+		return o
+	}
+	for _, c := range r.Compare(words).Counts {
+		if c.Kind != MoreWork && !slices.ContainsFunc(alone.Counts, func(known Count) bool { return known.Path == c.Path }) {
+			c.Spot = Spot{c.Path, Race}
+			o.add(c)
+		}
+	}
+	return o
+}

@@ -28,11 +28,13 @@ type ComparisonOrder struct {
 	Enough time.Duration `json:"enough,omitempty"`
 	// Extra lengthens that moment, and the time in which the last trial must end.
 	Extra time.Duration `json:"extra,omitempty"`
+	// WarmUp is how long the processes keep the network, since they have stayed cold without it.
+	WarmUp time.Duration `json:"warmUp,omitempty"`
 	// Settled has the routes that earlier orders for the same comparison have dealt with. The others go first.
 	Settled []string `json:"settled,omitempty"`
 	// Earlier has the counts that those orders have left in doubt. The holder first repeats its samples that raised them.
 	Earlier compare.Findings `json:"earlier,omitempty"`
-	// Shapes has those that they have tried, as in Comparison.
+	// Shapes has those that they have tried, as in Comparison. It may grow while the order stands, by those of other holders.
 	Shapes []uint32 `json:"shapes,omitempty"`
 	// Stored has the stored samples that the holder is to run besides its own: one of each group for certain, and the others as time allows.
 	Stored []samples.Stored `json:"stored,omitempty"`
@@ -46,6 +48,8 @@ type Comparison struct {
 	Comparing bool      `json:"comparing,omitempty"`
 	// Began says that the old release's process has answered.
 	Began bool `json:"began,omitempty"`
+	// WarmUp is the holder's own, as in its evidence. Processes that fail get their time for that, before the holder's begins.
+	WarmUp time.Duration `json:"warmUp,omitempty"`
 	// Broken says that the holder has stopped early, because a process failed to answer.
 	Broken   bool             `json:"broken,omitempty"`
 	Findings compare.Findings `json:"findings,omitempty"`

@@ -12,6 +12,9 @@ const (
 	shortestWarmUp, LongestWarmUp = time.Second, 30 * time.Second
 )
 
+// WarmUpAfter returns how long a new process may fail before that counts, if an old one's warm-up took so long.
+func WarmUpAfter(took time.Duration) time.Duration { return 2 * min(max(took, 0), LongestWarmUp) }
+
 // earliest is the first of some instants.
 type earliest struct{ at atomic.Pointer[time.Duration] }
 
@@ -46,7 +49,14 @@ func (o *opening) note(c *Call) {
 	}
 }
 
-// warmUp returns Report.WarmUp. The caller has mu.
+// WarmUp returns that of a Report.
+func (t *Tally) WarmUp() time.Duration {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	return t.warmUp()
+}
+
+// warmUp needs mu.
 func (t *Tally) warmUp() (longest time.Duration) {
 	first, _ := t.first.get()
 	for _, c := range t.all {

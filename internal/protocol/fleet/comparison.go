@@ -22,6 +22,8 @@ type Comparison struct {
 	More        int                  `json:"more,omitempty"`
 	// Unaccepted counts those that nobody has accepted. They come first, and may reach into More.
 	Unaccepted int `json:"unaccepted,omitempty"`
+	// Served has those of their routes that have differed on a request which had been served. A refusal says nothing of that.
+	Served []string `json:"served,omitempty"`
 	// Gaps has the routes that had samples, and were not compared.
 	Gaps []compare.Gap `json:"gaps,omitempty"`
 	// Omitted, if set, says why some holders' samples were not run, in a comparison that finished without them.
@@ -80,6 +82,7 @@ func (c *Comparison) WithRefusals(all []Refused, accepts func(compare.Difference
 			continue
 		}
 		c = c.with(compare.Difference{Route: r.Route, Spot: compare.Spot{Path: string(compare.Status), Kind: compare.Status}, Old: success, New: refusal, Samples: r.Samples, Compared: r.Tried}, accepts)
+		c.Served = append(slices.Clip(c.Served), r.Route)
 	}
 	return c
 }
@@ -137,6 +140,9 @@ func (c *Comparison) String() string {
 	return text
 }
 
+// WhenServed follows a route's name among the suspects, if only a sample that had been served can clear it.
+const WhenServed = " (when served)"
+
 // Suspects returns the routes that a comparison which begins now has to try, since they have kept the last rollout from its first step.
 func (p Progress) Suspects() (routes []string) {
 	switch r := p.Rollout; {
@@ -145,7 +151,9 @@ func (p Progress) Suspects() (routes []string) {
 		return r.Suspects
 	default:
 		for _, d := range r.Comparison.waiting() {
-			routes = append(routes, d.Route)
+			if routes = append(routes, d.Route); slices.Contains(r.Comparison.Served, d.Route) {
+				routes = append(routes, d.Route+WhenServed)
+			}
 		}
 	}
 	slices.Sort(routes)

@@ -70,5 +70,6 @@ func successor(s subject, saved, found *fleet.Comparison) *fleet.Comparison {
 	}
 	next := *found
 	next.Differences, next.Unfinished = masked(s, append(waiting, saved.Differences...)), saved.Unfinished
+	next.Served = slices.Compact(slices.Sorted(slices.Values(slices.Concat(found.Served, saved.Served))))
 	return cutToSize(next.AcceptingOnly(s.Record.Accepts(s.release)))
 }

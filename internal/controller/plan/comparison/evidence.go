@@ -72,6 +72,18 @@ func (e evidence) shapes() map[int][]uint32 {
 	return all
 }
 
+// failedSealed reports whether a request that had been served has failed in sealed processes of both releases.
+func (e evidence) failedSealed() bool {
+	for _, found := range e.byRelease() {
+		for _, route := range found {
+			if route.Skipped[compare.FailsSealed] > 0 {
+				return true
+			}
+		}
+	}
+	return false
+}
+
 // outstanding returns the reports of present holders that have finished no round since.
 func (e evidence) outstanding(s subject) (left evidence) {
 	for i, r := range e {
@@ -148,20 +160,46 @@ func (e evidence) suspects(s subject) (routes []string) {
 			routes = append(routes, s.Mask(d.Route))
 		}
 	}
+	for _, route := range e.differingWhenServed(s) {
+		routes = append(routes, route+fleet.WhenServed)
+	}
+	return routes
+}
+
+// differingWhenServed returns those on which a request that had been served may be what looked different.
+func (e evidence) differingWhenServed(s subject) (routes []string) {
+	for _, r := range e {
+		for _, d := range append(r.found.Findings.Differences(), r.found.Findings.Doubts()...) {
+			if r.found.Findings.HasTriedServed(d.Route) && !compare.Ending(d.Old).Refuses() {
+				routes = append(routes, s.Mask(d.Route))
+			}
+		}
+	}
 	return routes
 }
 
 // uncleared returns the suspects that nobody has tried. Holders make the samples of some routes themselves, and owe those if they still can.
-func (e evidence) uncleared(s subject, suspects []string) []string {
-	tried := map[string]bool{processRoute: true, everyRoute: true, compare.OtherRoutes: true}
+// served has those of them that a refusal cannot clear.
+func (e evidence) uncleared(s subject, suspects []string) (routes, served []string) {
+	tried := map[string]bool{}
 	for _, found := range e.byRelease() {
 		for route := range found {
-			tried[s.Mask(route)] = tried[s.Mask(route)] || found.HasTried(route)
+			shown := s.Mask(route)
+			tried[shown] = tried[shown] || found.HasTried(route)
+			// Safeguard: a refusal clears no route that has differed when served.
+			tried[shown+fleet.WhenServed] = tried[shown+fleet.WhenServed] || found.HasTriedServed(route)
 		}
 	}
-	return slices.DeleteFunc(slices.Clone(suspects), func(route string) bool {
-		return tried[route] || route == compare.MigrationsRoute || strings.HasPrefix(route, compare.TimerRoute)
-	})
+	for _, suspect := range suspects {
+		route, whenServed := strings.CutSuffix(suspect, fleet.WhenServed)
+		if tried[suspect] || slices.Contains([]string{processRoute, everyRoute, compare.OtherRoutes, compare.MigrationsRoute}, route) || strings.HasPrefix(route, compare.TimerRoute) {
+			continue
+		}
+		if routes = append(routes, route); whenServed {
+			served = append(served, route)
+		}
+	}
+	return routes, served
 }
 
 // absence says why some of a try's cells have had no holder that finished, in any try. It reports whether too much is unknown for that.
@@ -232,7 +270,8 @@ func (t try) shortfall(s subject, e evidence, suspects []string) (c fleet.Compar
 	unrun := t.unrun(s, e)
 	// Safeguard: a route of whose writes none has counted is unfinished.
 	untested := e.untested()
-	uncleared := e.uncleared(s, suspects)
+	uncleared, served := e.uncleared(s, suspects)
+	c.Served = served
 	routes := slices.Concat(slices.Sorted(maps.Keys(untried)), missed, unrun, untested, uncleared)
 	// Safeguard: a comparison that holders did not finish is unfinished.
 	if tooMuch {

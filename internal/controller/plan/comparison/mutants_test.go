@@ -13,5 +13,8 @@ func TestWhatHasNotRunPassesWithoutEachSafeguard(t *testing.T) {
 	}, {
 		Removal: mutant.Removal{Safeguard: "no saved list outlasts a difference", Old: "len(r.Suspects) > 0", New: "false"},
 		Package: ".", Test: "TestANewLeaderRunsOnlyWhatIsLeftOfTheListUnlessARouteHasDiffered",
+	}, {
+		Removal: mutant.Removal{Safeguard: "a refusal clears no route that has differed when served", Old: "found.HasTriedServed(route)", New: "found.HasTried(route)"},
+		Package: ".", Test: "TestARefusalSettlesOnlyARouteThatHasDifferedOnRefusals",
 	}})
 }

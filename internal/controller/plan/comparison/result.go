@@ -38,6 +38,7 @@ func (m Memo) sumUp(s subject, result fleet.Comparison) *fleet.Comparison {
 		result.Gaps[i].Route = s.Mask(result.Gaps[i].Route)
 	}
 	result.OldExits = result.Unfinished != "" && slices.ContainsFunc(m.try.sets, func(s set) bool { return s.over && s.exits > s.newExits })
+	result.Served = slices.Compact(slices.Sorted(slices.Values(append(m.past.differingWhenServed(s), result.Served...))))
 	result.Differences = masked(s, append(found, result.Differences...))
 	return cutToSize(result.AcceptingOnly(s.Record.Accepts(s.release)))
 }

@@ -33,3 +33,16 @@ func TestNoTryIsSpentWhileAHolderIsLost(t *testing.T) {
 		t.Errorf("it has made %d tries, and the result is %+v", s.Memo.try.number, s.Result)
 	}
 }
+
+func TestInALaterTryHoldersHearOfTheShapesThatOtherSetsHaveTried(t *testing.T) {
+	s := newStage(2, 4)
+	s.holder = func(name string, order *control.ComparisonOrder) control.Comparison {
+		if order.Extra == 0 {
+			return control.Comparison{Began: true, Hurried: []string{"GET /a"}}
+		}
+		return control.Comparison{Began: true, Shapes: []uint32{uint32(name[len(name)-1])}, Comparing: len(order.Shapes) < 4}
+	}
+	if got := s.finish(t); len(got.Differences) > 0 || s.Now > 10*time.Second {
+		t.Errorf("after %v: %+v", s.Now, got)
+	}
+}

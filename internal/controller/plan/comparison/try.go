@@ -11,6 +11,7 @@ import (
 	"sluice.dev/sluice/internal/controller/plan/wait"
 	"sluice.dev/sluice/internal/controller/timing"
 	"sluice.dev/sluice/internal/protocol/control"
+	calls "sluice.dev/sluice/internal/protocol/evidence"
 	"sluice.dev/sluice/internal/protocol/samples"
 )
 
@@ -47,8 +48,10 @@ type try struct {
 	with int
 	// began is when the first try did. This one's time runs from clocked, which moves on while it queues behind other fleets.
 	began, clocked time.Duration
-	sets           []set
-	hosts          map[string]rebuffs
+	// warmUp is the longest that a holder gives its set for that, and withNetwork the WarmUp of its orders.
+	warmUp, withNetwork time.Duration
+	sets                []set
+	hosts               map[string]rebuffs
 	// holders has those that were due when it began, by name. unheld is the share of the key space that had none.
 	holders map[string]holder
 	unheld  float64
@@ -75,6 +78,9 @@ type holder struct {
 // next begins the try that follows t.
 func (t try) next(s subject, past evidence) try {
 	next := try{number: t.number + 1, with: t.with, began: cmp.Or(t.began, s.Now), clocked: s.Now, holders: map[string]holder{}, hosts: map[string]rebuffs{}, unheld: s.unheldShare()}
+	if next.warmUp = t.warmUp; past.failedSealed() {
+		next.withNetwork = t.warmUp
+	}
 	next.disturbed = next.unheld > 0 || s.Unknown > 0
 	due, counts, shares := s.Holders.Filter(s.isDue), map[int]int{}, map[int]float64{}
 	for _, n := range due {
@@ -127,7 +133,8 @@ func (m Memo) follow(s subject) (_ Memo, ask []string) {
 	}
 	settled := sync.OnceValue(func() map[int][]string { return m.past.settledRoutes(s) })
 	runs := sync.OnceValue(func() storedRuns { return m.past.storedRuns(s) })
-	earlier, shapes := sync.OnceValue(m.past.toGoOn), sync.OnceValue(m.past.shapes)
+	earlier := sync.OnceValue(m.past.toGoOn)
+	shapes := sync.OnceValue(func() map[int][]uint32 { return m.past.with(t.reports()...).shapes() })
 	for _, name := range names {
 		h, n := t.holders[name], s.Running(name)
 		switch order := last[name]; {
@@ -138,11 +145,16 @@ func (m Memo) follow(s subject) (_ Memo, ask []string) {
 				Set: addresses[h.set], Release: s.release.Number, For: max(whole-h.worked, whole/10), Extra: max(t.extra()-max(h.worked-whole, 0), 0), Settled: settled()[t.sets[h.set].old],
 				Earlier: earlier()[t.sets[h.set].old], Shapes: shapes()[t.sets[h.set].old], Stored: runs().left(h.stored), Ranges: n.Ranges[:min(len(n.Ranges), sampledRanges)],
 			}
-			m.Orders[name].Enough = time.Duration(t.sets[h.set].part * float64(whole))
+			m.Orders[name].Enough, m.Orders[name].WarmUp = time.Duration(t.sets[h.set].part*float64(whole)), t.withNetwork
 			h.ordered = s.Now
 			t.holders[name], ask = h, append(ask, name)
 		default:
 			m.Orders[name] = order
+			// A later try lasts until each shape has had a trial, and one set's is enough.
+			if t.number > 1 && len(shapes()[t.sets[h.set].old]) > len(order.Shapes) {
+				m.Orders[name] = new(*order)
+				m.Orders[name].Shapes = shapes()[t.sets[h.set].old]
+			}
 			if h.ended == 0 && (s.Since(h.ordered) >= order.For || h.worked > 0 && s.Since(n.Asked) >= askPause) {
 				ask = append(ask, name)
 			}
@@ -161,7 +173,7 @@ func (t *try) listen(s subject, orders map[string]*control.ComparisonOrder) {
 			t.disturbed = t.disturbed || !finished(h.found)
 		} else if found := n.Said().Comparison; found != nil && orders[name] != nil && found.Set == orders[name].Set {
 			h.found, h.ended = found, wait.Since(h.ended, s.Now, !found.Comparing)
-			t.holders[name] = h
+			t.holders[name], t.warmUp = h, max(t.warmUp, calls.WarmUpAfter(found.WarmUp))
 		}
 	}
 }
@@ -210,11 +222,11 @@ func (t try) retry(s subject, advanced bool) (pause time.Duration, worthIt bool)
 	case t.metFault():
 		return retryPause, triesLeft || s.Since(t.began) < faultPatience
 	}
-	return time.Duration(t.number-1) * calmPause, triesLeft && s.Since(t.clocked) < extraTime
+	return time.Duration(t.number-1) * calmPause, triesLeft && s.Since(t.clocked) < extraTime+t.warmUp+t.withNetwork
 }
 
 func (t try) isOver(s subject) bool {
-	if s.Since(t.clocked) >= s.Record.Spec.Rollout.Rehearse+t.extra()+patience {
+	if s.Since(t.clocked) >= s.Record.Spec.Rollout.Rehearse+t.extra()+t.warmUp+t.withNetwork+patience {
 		return true
 	}
 	for name, h := range t.holders {

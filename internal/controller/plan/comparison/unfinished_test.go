@@ -393,7 +393,7 @@ func TestARouteThatIsInDoubtIsSavedForTheNextLeader(t *testing.T) {
 	s := newStage(1, 1)
 	s.holder = always(control.Comparison{Comparing: true, Findings: differing(1)})
 	s.run(time.Second)
-	if got := s.Memo.Suspects(diagnose.Of(s.Fleet, 0), nil); !slices.Equal(got, owed) {
+	if got := s.Memo.Suspects(diagnose.Of(s.Fleet, 0), nil); !slices.Equal(got, []string{owed[0], owed[0] + fleet.WhenServed}) {
 		t.Errorf("got %q", got)
 	}
 }
@@ -517,5 +517,27 @@ func TestTheSamplesOfABadReleaseAreNamedAndDelayNoRepair(t *testing.T) {
 	hurried.Hurried = owed
 	if got := afterABadRelease(hurried, owing).finish(t); heldFor(got) != forRoute || got.Omitted != left {
 		t.Errorf("beside a shape that was left: got %+v", *got)
+	}
+}
+
+func TestARefusalSettlesOnlyARouteThatHasDifferedOnRefusals(t *testing.T) {
+	differing := []compare.Count{{Spot: compare.Spot{Path: "body.total", Kind: compare.Missing}, Samples: 1, Differed: compare.Repeats}}
+	trying := func(r compare.Route) func(string, *control.ComparisonOrder) control.Comparison {
+		return always(control.Comparison{Began: true, Findings: compare.Findings{"GET /a": &r}})
+	}
+	for refusals, holds := range map[int]bool{0: true, 1: false} {
+		s := newStage(1, 1)
+		s.holder = trying(compare.Route{Compared: 1, Refused: refusals, Counts: differing})
+		s.finish(t)
+		for number := 3; number <= 5; number++ {
+			s.Record.Releases = append(s.Record.Releases, fleet.Release{Number: number})
+			s.Record.Progress.Rollout = fleet.Rollout{Release: number, Suspects: s.Record.Progress.Suspects()}
+			if s.holder = trying(compare.Route{Compared: 1, Refused: 1}); number == 5 {
+				s.holder, holds = trying(compare.Route{Compared: 2, Refused: 1}), false
+			}
+			if got := s.finish(t); got.WaitsUnfinished() != holds {
+				t.Errorf("after a difference on %d refusals, release %d has %+v", refusals, number, got)
+			}
+		}
 	}
 }

@@ -68,6 +68,18 @@ func recordSent(c celldb.SQL, to string, process int64, now Era) (p Postmark, _ 
 		c.Run(`INSERT INTO _sluice_sent VALUES (?1, ?2, ?2, ?3, ?4, ?5, 0)`, nil, id, p.Seq, p.Origin, process, now.Now.Unix()))
 }
 
+// PostedBy reports whether a process, as Post names it, has posted a letter to a cell.
+func (o Outbox) PostedBy(process int64, to string, p Postmark) (posted bool, _ error) {
+	err := o.db.Read(OutboxTables, func(c celldb.SQL) error {
+		return c.IfTable(sentTable, func() error {
+			by, err := c.Number(`SELECT process FROM _sluice_sent WHERE recipient = ? AND first <= ? ORDER BY first DESC LIMIT 1`, idBytes(cellops.IDOf(to)), p.Seq)
+			posted = by == process
+			return err
+		})
+	})
+	return posted, err
+}
+
 // forgetOldRuns removes the runs that no restore can need: a later one had begun, and their letters had left the file, before the horizon.
 func forgetOldRuns(c celldb.SQL, to string, id []byte, horizon int64) error {
 	return c.Run(`DELETE FROM _sluice_sent WHERE recipient = ?1

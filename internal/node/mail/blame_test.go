@@ -12,10 +12,9 @@ import (
 	"sluice.dev/sluice/internal/protocol/evidence"
 	"sluice.dev/sluice/internal/protocol/keyspace"
 	"sluice.dev/sluice/internal/protocol/link"
-	"sluice.dev/sluice/internal/testkit"
 )
 
-func TestK2_11ALetterThatABadReleaseNeverTriedDoesNotCountAgainstItsFix(t *testing.T) {
+func TestALetterThatABadReleaseNeverTriedDoesNotCountAgainstItsFix(t *testing.T) {
 	var closed atomic.Bool
 	var blamed uint64
 	InWorld(t, Gated(&closed), func(t *testing.T, w *World) {
@@ -50,5 +49,7 @@ func TestK2_11ALetterThatABadReleaseNeverTriedDoesNotCountAgainstItsFix(t *testi
 			}
 		}
 	})
-	testkit.KnownIssue(t, blamed > 0, "release 3 has posted nothing, and is blamed for %d letter", blamed)
+	if blamed > 0 {
+		t.Errorf("release 3 has posted nothing, and is blamed for %d letters", blamed)
+	}
 }

@@ -1,0 +1,50 @@
+# Why the mixed app took half a minute to compare
+
+## The problem
+
+Each comparison of the fault suite's mixed app took 25 to 31 s on quiet cores, so `TestEveryFaultOnMixedWork` took 826 to 1,175 s of its 1,200.
+**The guess was wrong** that a second try waited out its 25 s. A log of each trial showed no wait at all. It showed too much work, on three nodes and two sets:
+
+- The app's bodies and answers have every size up to 256 KiB, and each doubling of either was a shape that must have a trial.
+- Each set tried every shape of its holders. The two sets had nearly the same ones.
+- A stored sample was a duty of its own, even if a node had just compared that very shape. Those were about two fifths of the trials.
+- A second try stopped beginning shapes after 15 s, and a third then began with new processes, and with the shapes that had come meanwhile.
+
+A profile of the sealed processes had no peak. Of 27 processor-seconds in two deploys, gob's decoding of cells took 20%, finding the changed rows 18% and the app 13%. So the lever was the number of trials.
+
+## Three rules
+
+| rule | what it gives up |
+| --- | --- |
+| Past 1 KiB, a shape spans four doublings of a body or an answer. Nodes still keep a sample of each doubling, and try it as time allows. | A starved host may miss a fault that needs a body of 8 KiB, and not 4. Fewer samples of long bodies are stored. |
+| A node's own sample stands for the stored ones of its shape, if it was compared in the very state that its event found. One that has differed always runs. | A second sample of a busy shape is no longer certain. |
+| In a later try, orders carry the shapes that any holder has tried so far. | The same, for a second set's. |
+
+| deploys of the mixed app | samples compared | of those, stored | tries |
+| --- | --- | --- | --- |
+| before | 223, 174 | 67, 79 | 3, 3 |
+| after | 95, 72 | 2, 16 | 2, 2 |
+
+Those are the first two deploys of one run each, 6 s after the last, on a shared machine at a load of 35 to 60. The rules were not counted apart, and no time from that machine is a figure.
+
+| other option | why not |
+| --- | --- |
+| Let a stored sample stand for a node's own | It may be hours old, with a token that has expired, and still count as tried. |
+| Let any trial of the shape stand for the stored one | An inherited read that now gets 404 counts as tried, and shows nothing. |
+| Choose the smallest cell of each shape | It costs a quarter as much, and an empty cell shows few faults. |
+| Send each cell to a process once, and not with each trial | At most a fifth, for a cache with its own bounds and purges. |
+| Share shapes in the first try too | That ends by the clock, and the leader would sum 1,000 holders' lists on each pass. |
+
+## Later tries and their neighbours (STORM7)
+
+A later try runs at a node's priority, since [the low one made sound releases wait](storms-on-starved-hosts.md#trials-copies-and-packs). A host took four such sets, and turned fleets away only once its requests already queued.
+
+**The supervisor now gives that priority to one fleet for each two of its cores,** or of its quota, and to at least one. A set runs one trial at a time, so later tries leave half of the host to its users.
+On one or two cores, a try takes what one busy request would. A fleet that is turned away waits as for a full host, with its time stopped, so it loses no try.
+
+| other option | why not |
+| --- | --- |
+| Run the others at the low priority meanwhile | Those tries fail on a busy host, and use up the four that a release has. |
+| Rest between trials while requests queue | The try's time would have to stretch with it. It bounds one set, and not their number. |
+
+A unit test shows the rule. It was not run with hundreds of fleets. One that waits for over ten minutes is `unfinished`, and is compared again by itself.

@@ -48,3 +48,11 @@ On one or two cores, a try takes what one busy request would. A fleet that is tu
 | Rest between trials while requests queue | The try's time would have to stretch with it. It bounds one set, and not their number. |
 
 A unit test shows the rule. It was not run with hundreds of fleets. One that waits for over ten minutes is `unfinished`, and is compared again by itself.
+
+## `strict-postcode`
+
+[That release](rules-for-the-comparison.md) shows in two of seven requests of one route. With the three rules it was held in 3 of 4 runs, four at once on a busy machine.
+Each comparison that held it had only five samples of the route, with which one in five must pass. The log showed two ways in which a second try wasted its time.
+
+- It began each sort with the newest sample, which the first try had just run. Those that no try has taken now come first.
+- Sequences could take a tenth of the try's 29.5 s, all of it out of the 4.5 s in which further samples are run. They now get a tenth of that, or of the time that the try has taken.

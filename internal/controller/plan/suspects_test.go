@@ -20,7 +20,7 @@ func TestTheNextReleaseInheritsTheRoutesOfOneThatIsHeld(t *testing.T) {
 	s.save()
 	s.Record.Releases = append(s.Record.Releases, fleet.Release{Number: 3, Digest: "program3"})
 	s.save()
-	if r := s.Record.Progress.Rollout; r.Release != 3 || !slices.Equal(r.Suspects, []string{"GET /cart", "GET /cart" + fleet.WhenServed}) {
+	if r := s.Record.Progress.Rollout; r.Release != 3 || !slices.Equal(r.Suspects, []string{"GET /cart"}) {
 		t.Errorf("got %+v", r)
 	}
 }

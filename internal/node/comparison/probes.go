@@ -14,7 +14,7 @@ import (
 const (
 	// These, with a route's name after them, are the ledger's accounts which say that the route has had that probe.
 	sequenced, accompanied = "(sequenced) ", "(accompanied) "
-	// probing is the account of all probes. No more begin once they have had a tenth of a round's time.
+	// probing is the account of all probes. No more begin once they have had a tenth of a round's time, or of what it has taken.
 	probing = "(probing)"
 )
 
@@ -30,7 +30,7 @@ type probe struct {
 // planProbes returns those that the sample is to have, given its first runs.
 func (p *replay) planProbes(ctx context.Context, all results, seen compare.Observation) (probes []probe, _ error) {
 	r, s := p.round, p.sample
-	if !seen.Compared || seen.Differing() != nil || p.inTwins || all[1].Omitted || len(s.trial.File) > smallCellBytes || r.spent[probing] > (r.order.For+r.order.Extra)/10 {
+	if !seen.Compared || seen.Differing() != nil || p.inTwins || all[1].Omitted || len(s.trial.File) > smallCellBytes || r.spent[probing] > max(r.order.For, time.Since(r.began))/10 {
 		return nil, nil
 	}
 	for _, kind := range []struct {

@@ -95,6 +95,7 @@ func startRound(svc *Service, order control.ComparisonOrder, last *round) *round
 		if last != nil {
 			<-last.ended
 		}
+		svc.samples.beginRound(resumes)
 		err := r.work(ctx)
 		r.trio, r.unsettled = nil, nil                                    // They have the names of cells, which may be purged.
 		r.with(func(found *control.Comparison) {
@@ -138,7 +139,6 @@ func (r *round) report() (report *control.Comparison) {
 var errOverdue = errors.New("the comparison is overdue")
 
 func (r *round) work(ctx context.Context) (err error) {
-	r.service.samples.beginRound()
 	r.unsettled = r.service.doubts.toTry(r.known, r.order.Settled)
 	if err := r.trio.open(ctx); err != nil {
 		return err

@@ -153,6 +153,8 @@ func keysIn(text []byte) (set uint64) {
 type slot struct {
 	*sample
 	taken bool
+	// takenBefore says that an earlier round of the same comparison has.
+	takenBefore bool
 	// spent says that it is a write which the last release that was compared does not do.
 	spent bool
 	// offered says that the leader has stored it, or turned it down.
@@ -369,7 +371,7 @@ func (all *samples) has(spent ledger, onlyUntried bool) bool {
 	return all.next(spent, onlyUntried) != nil
 }
 
-// take returns the newest sample of the next sort, or nil.
+// take returns the newest sample of the next sort, or nil. Those that an earlier round has taken come last.
 func (all *samples) take(spent ledger, onlyUntried bool) *sample {
 	all.mu.Lock()
 	defer all.mu.Unlock()
@@ -377,9 +379,11 @@ func (all *samples) take(spent ledger, onlyUntried bool) *sample {
 	if best == nil {
 		return nil
 	}
-	at := len(best.slots) - 1
-	for best.slots[at].taken {
-		at--
+	at := -1
+	for i, s := range slices.Backward(best.slots) {
+		if !s.taken && (at < 0 || best.slots[at].takenBefore && !s.takenBefore) {
+			at = i
+		}
 	}
 	best.slots[at].taken = true
 	best.taken++
@@ -469,15 +473,15 @@ func (all *samples) headStart(shown []string, shapes []uint32) ledger {
 // dropMade drops the samples that rounds have made.
 func (all *samples) dropMade() { all.drop(func(s *sample) bool { return s.served == "" }) }
 
-// beginRound forgets which samples the last round has taken.
-func (all *samples) beginRound() {
+// beginRound forgets which samples the last round has taken. resumes says that it was of the same comparison.
+func (all *samples) beginRound(resumes bool) {
 	all.mu.Lock()
 	defer all.mu.Unlock()
 	for _, r := range all.routes {
 		for _, so := range r.sorts {
 			so.taken, so.due = 0, ""
-			for i := range so.slots {
-				so.slots[i].taken = false
+			for i, s := range so.slots {
+				so.slots[i].taken, so.slots[i].takenBefore = false, resumes && (s.taken || s.takenBefore)
 			}
 		}
 	}

@@ -237,3 +237,19 @@ func TestAShapeThatAnotherSetHasTriedMeanwhileIsNotDue(t *testing.T) {
 		t.Errorf("it has compared %d samples, and was hurried on %q", found.Findings["GET /"].Compared, found.Hurried)
 	}
 }
+
+func TestALaterTryBeginsWithTheSamplesThatNoneHasTaken(t *testing.T) {
+	app := answering(saying("1"))
+	th := NewTheatre(t, app, keepingSamples)
+	th.Must(http.MethodGet, "ada", "/", "")
+	th.Must(http.MethodGet, "bob", "/", "")
+	Eventually(t, "the requests are samples", func() bool { return len(th.Old.Comparison.SampledCells()) == 2 })
+	failsForOne := answering(func(r *http.Request) string { return map[string]string{"ada": "2", "bob": "1"}[sluice.Cell(r.Context())] })
+	for try, settled := range [][]string{nil, {"Admit"}} {
+		order := lastMoments(th, app, failsForOne)
+		order.Settled = settled
+		if found := await(th, order, ended); (spots(found) != nil) != (try == 1) {
+			t.Errorf("try %d has found %q", try+1, spots(found))
+		}
+	}
+}

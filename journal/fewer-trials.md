@@ -56,3 +56,5 @@ Each comparison that held it had only five samples of the route, with which one 
 
 - It began each sort with the newest sample, which the first try had just run. Those that no try has taken now come first.
 - Sequences could take a tenth of the try's 29.5 s, all of it out of the 4.5 s in which further samples are run. They now get a tenth of that, or of the time that the try has taken.
+
+After both it was held in 7 of 8 runs, two at once, at a load of about 120 on 32 cores. Those still compared only four to six samples of the route, so the miss is what chance predicts, and neither change is shown to help it.

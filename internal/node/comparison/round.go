@@ -97,7 +97,7 @@ func startRound(svc *Service, order control.ComparisonOrder, last *round) *round
 		}
 		svc.samples.beginRound(resumes)
 		err := r.work(ctx)
-		r.trio, r.unsettled = nil, nil                                    // They have the names of cells, which may be purged.
+		r.trio, r.unsettled = nil, nil // They have the names of cells, which may be purged.
 		r.with(func(found *control.Comparison) {
 			r.stopped = ctx.Err() != nil
 			found.Comparing, found.Broken = r.stopped, err != nil && !r.stopped

@@ -244,7 +244,9 @@ func TestALaterTryBeginsWithTheSamplesThatNoneHasTaken(t *testing.T) {
 	th.Must(http.MethodGet, "ada", "/", "")
 	th.Must(http.MethodGet, "bob", "/", "")
 	Eventually(t, "the requests are samples", func() bool { return len(th.Old.Comparison.SampledCells()) == 2 })
-	failsForOne := answering(func(r *http.Request) string { return map[string]string{"ada": "2", "bob": "1"}[sluice.Cell(r.Context())] })
+	failsForOne := answering(func(r *http.Request) string {
+		return map[string]string{"ada": "2", "bob": "1"}[sluice.Cell(r.Context())]
+	})
 	for try, settled := range [][]string{nil, {"Admit"}} {
 		order := lastMoments(th, app, failsForOne)
 		order.Settled = settled

@@ -105,6 +105,9 @@ type App struct {
 	// OnProgress gets each part from [Progress]. If it fails, the task's context ends and OnResult gets that failure.
 	OnProgress func(ctx context.Context, name string, part []byte) error
 
+	// Runs has the durable functions that [StartRun] may start, by name. A run goes on through rollouts, rollbacks and crashes: see [Run].
+	Runs map[string]RunFunc
+
 	// AllowOrigin says whether pages of another origin, such as "https://example.com", may
 	// open WebSockets. By default their handshakes get 403, because they carry the user's cookies.
 	AllowOrigin func(origin string) bool

@@ -24,6 +24,14 @@ func Start(ctx context.Context, name string, task func(ctx context.Context) (res
 	return do(ctx, app.Effect{Op: app.Start, Name: name, Closure: goapp.StartFunc(task)})
 }
 
+// ErrTaskCancelled is the failure that [App.OnResult] gets for a task that [CancelTask] has ended.
+var ErrTaskCancelled = app.ErrTaskCancelled
+
+// CancelTask ends the cell's tasks from [Start] that have this name and no result yet, and their contexts, on whichever node they run.
+func CancelTask(ctx context.Context, name string) error {
+	return do(ctx, app.Effect{Op: app.CancelTask, Name: name})
+}
+
 // Progress has [App.OnProgress] called with a part of the work of a task from [Start]: once, in order, and before
 // App.OnResult. It waits only while 4 MiB of parts are on their way. A task that is lost may lose its last parts.
 func Progress(ctx context.Context, part []byte) error {

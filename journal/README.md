@@ -235,6 +235,7 @@ when it was written. [The manual](../README.md#documentation) describes the prod
 | --- | --- |
 | [Mail between cells, and tasks that outlast a move](mail-and-tasks.md) |  |
 | [Whose silence loses a task](task-heartbeats.md) |  |
+| [A run is a journal in its cell](durable-runs.md) |  |
 | [One sweep, and commands for every cell](one-sweep.md) |  |
 | [Pacing an import](pacing-an-import.md) |  |
 

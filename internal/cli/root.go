@@ -85,7 +85,7 @@ func newRoot() *cobra.Command {
 	addGroup(root, "Look:", []*cobra.Command{
 		statusCommand(&g, "Show a fleet", printStatus), eventsCommand(&g), logsCommand(&g), psCommand(&g), hostsCommand(&g), dashboardCommand(&g),
 	})
-	addGroup(root, "Operate:", []*cobra.Command{fleetCommand(&g), cellCommand(&g), backupCommand(&g), drainCommand(&g), undrainCommand(&g), tokenCommand(&g), auditCommand(&g)})
+	addGroup(root, "Operate:", []*cobra.Command{fleetCommand(&g), cellCommand(&g), runCommand(&g), backupCommand(&g), drainCommand(&g), undrainCommand(&g), tokenCommand(&g), auditCommand(&g)})
 	addGroup(root, clusterGroup, clusterCommands(&g))
 	addGroup(root, benchGroup, benchCommands(&g))
 	root.AddCommand(versionCommand(&g))

@@ -9,6 +9,7 @@
 //	entry points   admission  rehearsal  comparison  operator  settle  backup  bulk  migrator
 //	set apart      sealed  detached
 //	composition    request  features  restore
+//	over features  runs
 //	features       sockets  mail  question  outflow  tasks  purging
 //	shared work *  timers  delivery  hold  answers  overwrite  upkeep  snapshot  command
 //	transactions   kernel
@@ -29,6 +30,7 @@
 //	mail.Post              mail.Service
 //	outflow.Emit           outflow.Sender
 //	tasks.Roster           tasks.Runner
+//	runs.Keeper            runs.Service
 //	timers.Table           timers.Loop
 //
 // The kernel knows none of them by name. It calls features.Set at the end of each transaction, and liveHooks around each commit.

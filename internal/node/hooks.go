@@ -28,6 +28,8 @@ func (h liveHooks) Committed(c *kernel.Call, proof engine.Proof) {
 	n.Inquirer.Committed(c)
 	n.Purger.Committed(c)
 	n.Tasks.Committed(c, proof)
+	n.Features.Roster.RecheckIfAsked(c)
+	n.Runs.Committed(c)
 }
 
 func (liveHooks) CanMakeRoom(c *kernel.Call, excess int64) (bool, error) {

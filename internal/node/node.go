@@ -27,6 +27,7 @@ import (
 	"sluice.dev/sluice/internal/node/rehearsal"
 	"sluice.dev/sluice/internal/node/repair"
 	"sluice.dev/sluice/internal/node/restore"
+	"sluice.dev/sluice/internal/node/runs"
 	"sluice.dev/sluice/internal/node/settle"
 	"sluice.dev/sluice/internal/node/snapshot"
 	"sluice.dev/sluice/internal/node/sockets"
@@ -56,12 +57,14 @@ type Node struct {
 	Migrator   *migrator.Migrator
 
 	Timers    *timers.Loop
+	Arrivals  *timers.Arrivals
 	Sender    *delivery.Sender
 	Sockets   *sockets.Server
 	Mail      *mail.Service
 	Outflow   *outflow.Sender
 	Inquirer  *mail.Inquirer
 	Tasks     *tasks.Runner
+	Runs      *runs.Service
 	Detached  *detached.Server
 	Admission *admission.Server
 
@@ -127,6 +130,7 @@ func New(runtime app.Runtime, e engine.Engine, config launch.Config) (*Node, err
 
 	n.Comparison.Ask, n.Questions.Sampler = n.Questions.Put, sampler
 	n.Timers = timers.NewLoop(k, n.Features.Timers, n.Holds, sampler)
+	n.Arrivals = &timers.Arrivals{Loop: n.Timers}
 	n.Sender = delivery.NewSender(k, n.serveOwn)
 	n.Sockets = sockets.NewServer(k, n.Features.Hubs, sampler)
 	n.Mail = mail.NewService(k, n.Features.Post, n.Sender, n.Holds, sampler)
@@ -134,6 +138,7 @@ func New(runtime app.Runtime, e engine.Engine, config launch.Config) (*Node, err
 	n.Inquirer = mail.NewInquirer(k)
 	n.Tasks = tasks.NewRunner(n.life, k, n.Features.Roster, n.Sender, sampler, n.Timers.FireOne)
 	n.Detached = detached.NewServer(k, n.Tasks)
+	n.Runs = &runs.Service{Kernel: k, FireTimer: n.Timers.FireOne}
 	n.Admission = &admission.Server{Kernel: k, Detached: n.Detached, Hubs: n.Features.Hubs, Sockets: n.Sockets, Mail: n.Mail, Questions: n.Questions, Tasks: n.Tasks, Sampler: sampler, OnRejected: onRejected}
 
 	n.Restorer = restore.NewRestorer(k, n.Copier, overwriter, n.Holds, n.Purger)

@@ -46,7 +46,11 @@ func (n *Node) Recover(ctx context.Context, order control.RecoverOrder) error {
 		remains = launch.ReadRemains(order.Dir, order.Killed)
 	}
 	n.Kernel.Running.InheritRemains(remains)
+	if order.Exited {
+		n.Features.Roster.NoteExit(order.Lost)
+	}
 	order.LogNext = max(order.LogNext, remains.LogNext(order.Lost))
+	defer n.Arrivals.Greet() // The next report may be a second away.
 	return n.Engine.Recover(ctx, order)
 }
 

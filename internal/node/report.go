@@ -18,6 +18,7 @@ func (n *Node) Traffic() control.Traffic {
 	t.Arrived, t.Unserved = n.Admission.Counts.UsersArrived.Load(), n.Admission.Counts.UsersUnserved.Load()
 	t.Invalid = n.Admission.Counts.UsersInvalid.Load()
 	t.MailStalled, t.TimersOverQuota = n.Mail.Stalled(), n.Timers.OverQuota()
+	t.StoppedRuns = n.Runs.Stopped()
 	return t
 }
 
@@ -64,6 +65,7 @@ func (n *Node) Report(ctx context.Context, order control.ReportOrder) (control.R
 	}
 	report.Feed = n.Outflow.Report()
 	n.Timers.NoteRanges()
+	n.Arrivals.Greet()
 	n.Timers.RetryFailed(order.RetryFailedFor)
 	hanging := n.Kernel.Hanging()
 	if order.WithEvidence {

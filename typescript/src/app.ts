@@ -1,5 +1,6 @@
 import type { Admission, Cell, Payload, Serving, Signals, TaskFunction } from "./cell.js";
 import type { SluiceError } from "./error.js";
+import type { RunFunction } from "./runs.js";
 
 type Awaitable<T> = T | Promise<T>;
 
@@ -53,6 +54,9 @@ export interface App {
    * While it fails, the cell's requests get 503.
    */
   onRestore?(cause: RestoreCause, cell: Cell): Awaitable<void>;
+
+  /** The durable functions that `cell.startRun` may start. A run knows its function by its name here, and goes on through rollouts and crashes. */
+  readonly runs?: Readonly<Record<string, RunFunction<never>>>;
 
   /** The functions that `cell.start` and `cell.go` may run. */
   readonly tasks?: Readonly<Record<string, TaskFunction<never>>>;

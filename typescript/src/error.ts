@@ -10,6 +10,11 @@
  * - `feed-full`: the cell has too many entries that the feed's consumer has yet to take.
  * - `task-lost`: the task's process died, or its grace ran out. It may have done any part of its work.
  * - `moved`: `transact` was not run, since its cell has moved to another node.
+ * - `task-cancelled`: `cancelTask` has ended the task.
+ * - `no-run`: the cell has no such run, or it has ended.
+ * - `run-exists`: the cell has a run of that id which has not ended.
+ * - `step-failed`: a run's step or transaction threw. The message is that error's.
+ * - `timed-out`: no signal came for a run's `waitFor` in time.
  * - `ended`: the handler has returned, or has been undone.
  * - `failed`: anything else. The message says what.
  */
@@ -25,6 +30,11 @@ export type ErrorCode =
   | "feed-full"
   | "task-lost"
   | "moved"
+  | "task-cancelled"
+  | "no-run"
+  | "run-exists"
+  | "step-failed"
+  | "timed-out"
   | "ended"
   | "failed";
 

@@ -8,5 +8,6 @@
 export type * from "./app.js";
 export type * from "./cell.js";
 export type * from "./feed.js";
+export type * from "./runs.js";
 export type * from "./sql.js";
 export { SluiceError, type ErrorCode } from "./error.js";

@@ -40,7 +40,7 @@ async function ask(question: string, output: HTMLElement): Promise<void> {
   }
   const { id } = (await asked.json()) as { id: number };
   for await (const { type, data } of follow(`answer?id=${id}`)) {
-    if (type === "failure") {
+    if (type === "failed" || type === "cancelled") {
       throw new Error(data);
     }
     output.textContent = type === "restart" ? "" : output.textContent + data;

@@ -6,11 +6,10 @@
 import script from "browser:../page/main.ts";
 import type { App, Cell } from "sluice";
 import page from "../page/index.html";
-import { ask, callModel, followAnswer, onClose, onProgress, onResult } from "./agent.js";
+import { answer, ask, followAnswer } from "./agent.js";
 import { join, onMessage, onSignal } from "./sync.js";
 
 const file = (text: string, type: string) => new Response(text, { headers: { "Content-Type": `${type}; charset=utf-8` } });
-const numberIn = (text: string | null) => Number(text) || 0;
 
 const routes = new Map<string, (request: Request, cell: Cell, url: URL) => Response | Promise<Response>>();
 
@@ -23,17 +22,12 @@ routes.set("GET /", (request, cell) => {
 });
 routes.set("GET /page.js", () => file(script, "text/javascript"));
 routes.set("POST /questions", async (request, cell) => ask(cell, await request.text()));
-routes.set("GET /answer", ({ headers }, cell, url) =>
-  followAnswer(cell, numberIn(url.searchParams.get("id")), numberIn(headers.get("Last-Event-ID"))),
-);
+routes.set("GET /answer", ({ headers }, cell, url) => followAnswer(cell, url.searchParams.get("id") ?? "", headers.get("Last-Event-ID")));
 
 export default {
   migrations: [
     `CREATE TABLE updates (seq INTEGER PRIMARY KEY, data BLOB NOT NULL);
-     CREATE TABLE questions (id INTEGER PRIMARY KEY, text TEXT NOT NULL, tries INTEGER NOT NULL DEFAULT 0, done INTEGER NOT NULL DEFAULT 0);
-     CREATE TABLE parts (seq INTEGER PRIMARY KEY, question INTEGER NOT NULL, type TEXT NOT NULL, data TEXT NOT NULL);
-     CREATE INDEX parts_by_question ON parts (question);
-     CREATE TABLE followers (stream TEXT PRIMARY KEY, question INTEGER NOT NULL)`,
+     CREATE TABLE questions (id INTEGER PRIMARY KEY, text TEXT NOT NULL)`,
   ],
   fetch(request, cell) {
     const url = new URL(request.url);
@@ -41,10 +35,7 @@ export default {
     cell.setRoute(route ? url.pathname : "unknown");
     return route ? route(request, cell, url) : new Response("not found", { status: 404 });
   },
-  tasks: { callModel },
+  runs: { answer },
   onSignal,
   onMessage,
-  onClose,
-  onProgress,
-  onResult,
 } satisfies App;

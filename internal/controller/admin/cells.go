@@ -64,6 +64,7 @@ func (s *server) mountCells() {
 	serveStream(s, exportPath, touches(Admin, "cell export"), s.exportCell)
 	s.mountOverwrites()
 	s.mountBulk()
+	s.mountRuns()
 }
 
 // exportSilence is how long a node that has begun to send an export, and so has all of it on its disk, may send nothing.

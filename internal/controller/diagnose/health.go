@@ -17,7 +17,7 @@ const mostProblems = 8
 // Health says how well the fleet serves, and what is wrong, worst first.
 func (d *Fleet) Health() (fleet.Health, []string) {
 	health, problems := d.withStoreTrouble(d.healthForUsers())
-	return health, slices.Concat(problems, d.damagedPast(), d.otherSlowness(), d.stalledMail(), d.stalledFeed(), d.stalledTimers(), d.failingWork())
+	return health, slices.Concat(problems, d.damagedPast(), d.otherSlowness(), d.stalledMail(), d.stalledFeed(), d.stalledTimers(), d.stoppedRuns(), d.failingWork())
 }
 
 // stalledMail names a node whose mail has not got through for longer than a failover explains. It does not count against health.

@@ -42,6 +42,8 @@ func word(f control.Failure) string {
 	switch {
 	case f.Fault == control.FaultCheck:
 		return "invariants"
+	case f.Fault == control.FaultRun:
+		return "runs"
 	case f.Fault == control.FaultCrash:
 		return "crashes"
 	case f.Route == "", f.Fault == control.FaultMigration:

@@ -37,7 +37,7 @@ func (o *Fleet) clean(order control.ReportOrder, report *control.Report) {
 	if s.DamagedPast != "" {
 		s.DamagedPast = fmt.Sprintf("%.300s", s.DamagedPast)
 	}
-	o.mask(&report.Schema.Failure)
+	o.mask(&report.Schema.Failure, &report.Traffic.StoppedRuns.Cell)
 	if p := report.Migrate; p != nil {
 		p.Finished = slices.DeleteFunc(p.Finished, func(r keyspace.Range) bool { return !r.Valid() })
 		p.Failures = atMost(p.Failures, control.MaxFailures)

@@ -33,8 +33,16 @@ const (
 	SocketState    // Name: State
 	SetSocketState // Name, Data
 
-	Go    // Closure
-	Start // Name, Closure
+	Go         // Closure
+	Start      // Name, Closure
+	CancelTask // Name
+
+	StartRun  // Name is the run's id, here and below, Topic is its function, Data
+	SignalRun // Name, Topic is the event, Data
+	CancelRun // Name
+	ResumeRun // Name
+	RunState  // Name: State
+	FollowRun // Name, Number is the last chunk that the client has: Socket
 
 	// These are no part of a transaction.
 
@@ -43,6 +51,15 @@ const (
 	Progress // Data
 	Transact // Closure
 	Ask      // Name is the other cell, Data: Answer
+
+	// These are the calls of a run's function. Each may fail with ErrRunPaused, after which the function must do nothing more.
+
+	BeginStep   // Name: Key if the step is to be done and then ended, and otherwise as for EndStep
+	EndStep     // Data, Failure: Answer
+	RunTransact // Name, Closure: Answer
+	RunSleep    // Name, Number is in milliseconds
+	RunWait     // Name is the event, Number likewise, or zero for no limit: Answer
+	RunWrite    // Data
 )
 
 // Effect is what the app asks of its node, besides SQL. The app may use Data again once Host.Do has returned.
@@ -54,6 +71,9 @@ type Effect struct {
 	Code    int
 	At      time.Time
 	Closure Closure
+	Topic   string
+	Number  int64
+	Failure error
 }
 
 // Reply is what the app learns from an effect.
@@ -62,6 +82,7 @@ type Reply struct {
 	Sockets []string
 	State   []byte
 	Answer  []byte
+	Key     string
 }
 
 // Package sluice documents these.

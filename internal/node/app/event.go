@@ -25,7 +25,7 @@ const (
 	OnMessage  // Name is the socket's, Data, Binary
 	OnDrain    // Name is the socket's
 	OnClose    // Name is the socket's
-	OnTransact // Closure, from Transact
+	OnTransact // Closure, from Transact or RunTransact: Result
 	OnRestore  // Name is a RestoreCause
 	OnAsk      // Name is the cell that asks, Data: Result
 
@@ -35,6 +35,7 @@ const (
 	OnReadOnly // Request: OK says that the request only reads
 	OnSignal   // Name is the socket's, Data, Binary: OK says that the message is a signal
 	OnTask     // Closure, from Go or Start: Result
+	OnRun      // Closure is a RunFunction, Name is the run's id, Data
 	OnDetached // Request: OK says that the request goes to OnServe
 	OnServe    // Request, Answer, Life
 )

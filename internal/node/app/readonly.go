@@ -6,4 +6,6 @@ import "errors"
 var ErrReadOnly = errors.New("App.ReadOnly says that this request only reads, or it is a question, but its handler tried to write, or to start a stream, timer, letter or task")
 
 // Writes reports whether an effect that is part of a transaction changes or starts anything.
-func (e Effect) Writes() bool { return e.Op != Sockets && e.Op != SocketState && e.Op != Ask }
+func (e Effect) Writes() bool {
+	return e.Op != Sockets && e.Op != SocketState && e.Op != Ask && e.Op != RunState
+}

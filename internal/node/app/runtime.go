@@ -32,6 +32,8 @@ type Manifest struct {
 	Migrations []string
 	// Kinds are those of the events that the app takes.
 	Kinds Kind
+	// Runs has the names of the app's runs, in order.
+	Runs []string
 	// NamesPages says that the app gives every page its Content-Type, so that an answer without one is none.
 	NamesPages bool
 	// BindsTimes says that the app can give a statement a time.Time, which the node then stores in the cell's form.

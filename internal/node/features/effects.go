@@ -10,6 +10,7 @@ import (
 	"sluice.dev/sluice/internal/node/outflow"
 	"sluice.dev/sluice/internal/node/overwrite"
 	"sluice.dev/sluice/internal/node/question"
+	"sluice.dev/sluice/internal/node/runs"
 	"sluice.dev/sluice/internal/node/sockets"
 	"sluice.dev/sluice/internal/node/tasks"
 	"sluice.dev/sluice/internal/node/timers"
@@ -25,6 +26,8 @@ func (s *Set) Do(ctx context.Context, c *kernel.Call, e app.Effect) (reply app.R
 		return reply, tasks.Progress(ctx, c, e.Data)
 	case app.Transact:
 		return reply, tasks.Transact(ctx, c, e.Closure)
+	case app.BeginStep, app.EndStep, app.RunTransact, app.RunSleep, app.RunWait, app.RunWrite:
+		return runs.Do(c, e)
 	case app.Ask:
 		reply.Answer, err = question.Ask(ctx, c, s.Answers, e.Name, e.Data)
 		return reply, err
@@ -82,6 +85,29 @@ func (s *Set) doInTransaction(c *kernel.Call, e app.Effect) (reply app.Reply, er
 		tasks.Go(c, e.Closure)
 	case app.Start:
 		err = tasks.Start(c, e.Name, e.Closure)
+	case app.CancelTask:
+		err = tasks.Cancel(c, e.Name)
+	default:
+		return s.doForRun(c, e)
+	}
+	return reply, err
+}
+
+func (s *Set) doForRun(c *kernel.Call, e app.Effect) (reply app.Reply, err error) {
+	switch e.Op {
+	case app.StartRun:
+		err = runs.Start(c, e.Name, e.Topic, e.Data)
+	case app.SignalRun:
+		err = runs.Signal(c, e.Name, e.Topic, e.Data)
+	case app.CancelRun:
+		err = runs.Cancel(c, e.Name)
+	case app.ResumeRun:
+		err = runs.Resume(c, e.Name)
+	case app.FollowRun:
+		reply.Socket, err = runs.Follow(c, e.Name, e.Number, s.Hubs.Stream)
+	case app.RunState:
+		state, err := runs.StateOf(c, e.Name)
+		return app.Reply{State: []byte(state)}, err
 	default:
 		err = fmt.Errorf("the node knows no effect %d", e.Op)
 	}

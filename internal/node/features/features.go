@@ -16,6 +16,7 @@ import (
 	"sluice.dev/sluice/internal/node/overwrite"
 	"sluice.dev/sluice/internal/node/purging"
 	"sluice.dev/sluice/internal/node/question"
+	"sluice.dev/sluice/internal/node/runs"
 	"sluice.dev/sluice/internal/node/sockets"
 	"sluice.dev/sluice/internal/node/tasks"
 	"sluice.dev/sluice/internal/node/timers"
@@ -37,12 +38,15 @@ type Set struct {
 // New returns a set that knows no socket or task. restoreIsOver says whether a restore has ended.
 func New(history mail.History, restoreIsOver func(id int64) bool) *Set {
 	s := &Set{Hubs: sockets.NewHubs(), Post: mail.NewPost(history), Roster: new(tasks.Roster), Overwriter: &overwrite.Writer{RestoreIsOver: restoreIsOver}}
-	s.Timers = &timers.Table{ExpireRemnant: s.Overwriter.ExpireRemnant, Watched: s.Hubs.Watches, Own: []timers.Own{
+	keeper := runs.Keeper{Roster: s.Roster}
+	s.Roster.Keeper = keeper
+	s.Timers = &timers.Table{ExpireRemnant: s.Overwriter.ExpireRemnant, Arrived: runs.Hasten, Watched: s.Hubs.Watches, Own: []timers.Own{
 		{Is: purgedb.Timers.Has, Fire: purging.Remind, Reminder: true},
 		{Is: func(name string) bool { return name == mail.Timer }, Fire: mail.Fire, RetryNow: mail.RetryNow, Hasten: mail.Hasten},
 		{Is: func(name string) bool { return name == feeddb.Timer }, Fire: outflow.Fire, InRemnants: true},
 		{Is: func(name string) bool { return name == timerdb.Restored }, Fire: kernel.FireRestored},
 		{Is: taskdb.Timers.Has, Fire: s.Roster.Fire},
+		{Is: func(name string) bool { return name == timerdb.Runs }, Fire: keeper.Fire},
 	}}
 	return s
 }
@@ -55,7 +59,7 @@ func (s *Set) Prepare(c *kernel.Call, wake int64) (_ int64, err error) {
 	if _, replaced := c.Replacement(); replaced {
 		return wake, cmp.Or(tasks.Prepare(c), s.Hubs.Prepare(c))
 	}
-	if err := cmp.Or(mail.Prepare(c), outflow.Prepare(c), tasks.Prepare(c)); err != nil {
+	if err := cmp.Or(mail.Prepare(c), outflow.Prepare(c), tasks.Prepare(c), runs.Prepare(c)); err != nil {
 		return 0, err
 	}
 	// A remnant's wake time does not show a purge's timer.

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"maps"
 	"net/http"
 	"runtime/debug"
 	"slices"
@@ -31,6 +32,7 @@ type App struct {
 	OnRestore   func(ctx context.Context, cause app.RestoreCause) error
 	OnResult    func(ctx context.Context, name string, result []byte, failure error) error
 	OnProgress  func(ctx context.Context, name string, part []byte) error
+	Runs        map[string]func(ctx context.Context, run *Run, input []byte) error
 	AllowOrigin func(origin string) bool
 	OnMessage   func(ctx context.Context, socket string, message Message) error
 	OnSignal    func(ctx context.Context, socket string, message Message) (signal bool)
@@ -58,12 +60,12 @@ func (a App) Validate() error {
 
 // Manifest implements app.Runtime.
 func (a App) Manifest() app.Manifest {
-	m := app.Manifest{Migrations: a.Migrations, BindsTimes: true, Kinds: app.OnRequest | app.OnTask | app.OnTransact}
+	m := app.Manifest{Migrations: a.Migrations, Runs: slices.Sorted(maps.Keys(a.Runs)), BindsTimes: true, Kinds: app.OnRequest | app.OnTask | app.OnTransact}
 	for kind, has := range map[app.Kind]bool{
 		app.OnAdmit: a.Admit != nil, app.OnReadOnly: a.ReadOnly != nil, app.OnOrigin: a.AllowOrigin != nil, app.OnCheck: a.Check != nil,
 		app.OnTimer: a.OnTimer != nil, app.OnMail: a.OnMail != nil, app.OnResult: a.OnResult != nil, app.OnProgress: a.OnProgress != nil,
 		app.OnDetached: a.Detached != nil, app.OnServe: a.Serve != nil,
-		app.OnAsk: a.OnAsk != nil, app.OnRestore: a.OnRestore != nil,
+		app.OnRun: len(a.Runs) > 0, app.OnAsk: a.OnAsk != nil, app.OnRestore: a.OnRestore != nil,
 		app.OnMessage: a.OnMessage != nil, app.OnSignal: a.OnSignal != nil, app.OnDrain: a.OnDrain != nil, app.OnClose: a.OnClose != nil,
 	} {
 		if has {

@@ -64,6 +64,8 @@ func (a App) Run(ctx context.Context, e app.Event, host app.Host) (out app.Outco
 		err = a.OnDrain(ctx, e.Name)
 	case app.OnClose:
 		err = a.OnClose(ctx, e.Name)
+	case app.OnRun:
+		err = a.Runs[e.Closure.Name()](ctx, &Run{id: e.Name, host: host}, data)
 	case app.OnTask, app.OnTransact:
 		out.Result, err = e.Closure.(closure).run(ctx)
 	default:

@@ -19,6 +19,7 @@ var errTooManyAwaits = fmt.Errorf("the app has %d MiB of calls under way: await 
 type transaction struct {
 	guest *guest
 	call  uint32
+	ofRun bool
 	// putOff counts the times that it has given its cell back. Runtime.mu guards it.
 	putOff int
 }
@@ -69,6 +70,12 @@ func (e *event) takeAwait(f *wire.Frame) error {
 		}
 		effect, do = app.Effect{Data: f.Bytes()}, e.writePart
 		earlier, a.lastPart = a.lastPart, taken
+	case "run":
+		var err error
+		if effect, err = e.readRunCall(f, call); err != nil {
+			return err
+		}
+		do, earlier, a.lastPart = e.doRunCall, a.lastPart, taken
 	case "ask":
 		effect = app.Effect{Op: app.Ask, Name: f.Text(), Data: f.Bytes()}
 		if a.asking == nil {

@@ -62,6 +62,20 @@ func readEffect(f *wire.Frame) (e app.Effect, _ error) {
 		e = app.Effect{Op: app.Start, Name: f.Text(), Closure: task{function: f.Text(), input: f.Bytes(), hasResult: true}}
 	case "go":
 		e = app.Effect{Op: app.Go, Closure: task{function: f.Text(), input: f.Bytes()}}
+	case "cancel-task":
+		e = app.Effect{Op: app.CancelTask, Name: f.Text()}
+	case "start-run":
+		e = app.Effect{Op: app.StartRun, Name: f.Text(), Topic: f.Text(), Data: f.Bytes()}
+	case "signal-run":
+		e = app.Effect{Op: app.SignalRun, Name: f.Text(), Topic: f.Text(), Data: f.Bytes()}
+	case "cancel-run":
+		e = app.Effect{Op: app.CancelRun, Name: f.Text()}
+	case "resume-run":
+		e = app.Effect{Op: app.ResumeRun, Name: f.Text()}
+	case "run-state":
+		e = app.Effect{Op: app.RunState, Name: f.Text()}
+	case "follow-run":
+		e = app.Effect{Op: app.FollowRun, Name: f.Text(), Number: f.Int()}
 	case "":
 	default:
 		return e, fmt.Errorf("this version of Sluice has no effect %.40q", name)
@@ -89,11 +103,11 @@ func (e *event) doEffect(f *wire.Frame, reply *wire.Writer) error {
 	}
 	learnt, err := e.host.Do(e.ctx, effect)
 	switch effect.Op {
-	case app.Accept, app.Stream:
+	case app.Accept, app.Stream, app.FollowRun:
 		reply.Text(learnt.Socket)
 	case app.Sockets:
 		reply.Texts(learnt.Sockets)
-	case app.SocketState:
+	case app.SocketState, app.RunState:
 		reply.Bytes(learnt.State)
 	}
 	return err

@@ -20,7 +20,7 @@ var kindNames = map[app.Kind]string{
 	app.OnRequest: "request", app.OnAdmit: "admit", app.OnReadOnly: "read-only", app.OnOrigin: "origin", app.OnCheck: "check",
 	app.OnTimer: "timer", app.OnMail: "mail", app.OnAsk: "ask", app.OnResult: "result", app.OnProgress: "progress",
 	app.OnMessage: "message", app.OnSignal: "signal", app.OnDrain: "drain", app.OnClose: "close",
-	app.OnTask: "task", app.OnTransact: "transact", app.OnRestore: "restore",
+	app.OnRun: "run", app.OnTask: "task", app.OnTransact: "transact", app.OnRestore: "restore",
 	app.OnDetached: "detached", app.OnServe: "serve",
 }
 
@@ -75,7 +75,7 @@ func newEvent(ctx context.Context, kind string, given app.Event, host app.Host) 
 
 // isMovable reports whether the event can begin again in another guest.
 func (e *event) isMovable() bool {
-	return e.only == nil && e.Kind != app.OnTask && e.Kind != app.OnServe
+	return e.only == nil && e.Kind != app.OnTask && e.Kind != app.OnRun && e.Kind != app.OnServe
 }
 
 // mayGoTo reports whether a guest that is free may have the event. It needs Runtime.mu.
@@ -101,6 +101,8 @@ func (e *event) frame() []byte {
 	switch closure := e.Closure.(type) {
 	case task:
 		return w.Text(closure.function).Bytes(closure.input).Frame()
+	case app.RunFunction:
+		return w.Text(closure.Name()).Text(e.Name).Bytes(e.Data).Frame()
 	case *transaction:
 		return w.Uint(closure.call).Frame()
 	}
@@ -178,6 +180,8 @@ func (e *event) take(f *wire.Frame) (taken bool) {
 	case f.Type == wire.Doubt && e.isMovable() && e.Reruns == 0: // Another event's code may have thrown.
 		e.guest.runtime.reruns.Inc()
 		e.conclude(app.Outcome{}, app.ErrAgain)
+	case f.Type == wire.Doubt && e.isOfRun(): // That must not end the run for good.
+		e.conclude(app.Outcome{}, app.ErrProcessLost)
 	case f.Type == wire.Fail, f.Type == wire.Doubt:
 		e.conclude(app.Outcome{}, e.failureOf(readCrash(f)))
 	case e.host == nil:
@@ -220,6 +224,8 @@ func (e *event) failureOf(crash *app.Crash) error {
 		e.guest.runtime.log(app.SubjectOf(e.host), slog.LevelError, message, slog.Any("error", crash), slog.String("stack", crash.Stack))
 	}
 	switch t, _ := e.Closure.(task); {
+	case e.isOfRun():
+		return failureInRun(crash)
 	case e.Kind == app.OnAsk:
 		logStack("onAsk threw")
 	case e.Kind == app.OnMail && e.Name == "": // The letter is from `fleet mail`.

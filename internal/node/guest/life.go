@@ -73,6 +73,9 @@ func (g *guest) greet(f *wire.Frame) error {
 			"with the cluster's version of Sluice, run `sluice init --library` and `npm install` in the app's folder, and deploy it again", g.version, wire.OldestVersion, wire.Version)
 	}
 	kinds, manifest, readOnlyMethods := f.Texts(), app.Manifest{Migrations: f.Texts(), NamesPages: true}, f.Texts()
+	if slices.Contains(kinds, kindNames[app.OnRun]) {
+		manifest.Runs = f.Texts()
+	}
 	if err := f.Finish(); err != nil {
 		return err
 	}
@@ -101,7 +104,7 @@ func (g *guest) greet(f *wire.Frame) error {
 // adopt takes the first guest's manifest as the app's. It needs mu.
 func (r *Runtime) adopt(manifest app.Manifest) {
 	r.manifest = manifest
-	if r.config.Spares && manifest.Has(app.OnTask|app.OnServe) {
+	if r.config.Spares && manifest.Has(app.OnTask|app.OnRun|app.OnServe) {
 		r.tasks.least = 1
 	}
 	close(r.loaded)

@@ -32,6 +32,10 @@ var codes = []struct {
 	{app.ErrFeedFull, "feed-full"},
 	{app.ErrTaskLost, "task-lost"},
 	{app.ErrMoved, "moved"},
+	{app.ErrTaskCancelled, "task-cancelled"},
+	{app.ErrNoRun, "no-run"},
+	{app.ErrRunExists, "run-exists"},
+	{app.ErrWaitTimedOut, "timed-out"},
 	{sqlite3.CONSTRAINT, "constraint"},
 }
 
@@ -48,6 +52,9 @@ func codeOf(err error) string {
 		if errors.Is(err, known.err) {
 			return known.code
 		}
+	}
+	if errors.As(err, new(app.StepError)) {
+		return "step-failed"
 	}
 	if errors.As(err, new(thrownError)) {
 		return "thrown"

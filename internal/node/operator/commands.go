@@ -54,6 +54,8 @@ func (op *Commands) Mount(mux *http.ServeMux) {
 	rpc.Handle(mux, cellops.InspectPath, op.Inspect)
 	rpc.Handle(mux, cellops.QueryPath, op.Query)
 	rpc.Handle(mux, cellops.ExecPath, op.Exec)
+	rpc.Handle(mux, cellops.ListRunsPath, op.ListRuns)
+	rpc.Handle(mux, cellops.SteerRunsPath, op.SteerRuns)
 	rpc.HandleCommand(mux, cellops.DeletePath, op.Delete)
 	rpc.Handle(mux, cellops.HistoryPath, op.cellHistory)
 	command.MountStream(mux, cellops.ExportPath, op.Export)

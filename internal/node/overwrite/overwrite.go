@@ -192,6 +192,12 @@ func (w *Writer) Apply(c *kernel.Call, o Content, present io.ReaderAt) (err erro
 	if b.Restored = restoredTimer(c, o); b.Restored.Due != 0 {
 		wake = b.Restored.Due
 	}
+	if o.Wake != 0 && !o.Travels { // A file that has runs has a timer.
+		b.HoldRuns = "the cell was restored or imported"
+	}
+	if o.Wake != 0 { // A file that has runs has a timer.
+		b.HoldRuns = "the cell was restored or imported"
+	}
 	if o.OfLoad {
 		b.Load = loadName(o.Key)
 	}
@@ -215,6 +221,12 @@ func (w *Writer) Apply(c *kernel.Call, o Content, present io.ReaderAt) (err erro
 			wake = feeddb.InheritedDue
 		} else if deletes {
 			wake = upkeep.SweepDue(c)
+		} else if b.HoldRuns != "" {
+			first, err := cellfile.FirstTimer(c.Context(), c.Pool, file, file.Size())
+			if err != nil {
+				return err
+			}
+			wake = min(wake, cmp.Or(first, wake))
 		}
 	}
 	if deletes {

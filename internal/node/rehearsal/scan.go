@@ -13,6 +13,8 @@ import (
 	"sluice.dev/sluice/internal/base/record"
 	"sluice.dev/sluice/internal/base/threads"
 	"sluice.dev/sluice/internal/engine"
+	"sluice.dev/sluice/internal/node/app"
+	"sluice.dev/sluice/internal/node/celldb/cellfile"
 	"sluice.dev/sluice/internal/node/kernel"
 	"sluice.dev/sluice/internal/node/redact"
 	"sluice.dev/sluice/internal/protocol/cellops"
@@ -76,7 +78,28 @@ func (v *visit) scanBlank(ctx context.Context) (err error) {
 
 func (v *visit) needsCells() bool {
 	known := v.known.Load()
+	return known == nil || known.needsCells(v.service.kernel.App.Migrations) || v.triesRuns() && known.replays()
+}
+
+// needsAllCells is false if only those with runs have anything to rehearse.
+func (v *visit) needsAllCells() bool {
+	known := v.known.Load()
 	return known == nil || known.needsCells(v.service.kernel.App.Migrations)
+}
+
+// mayHaveRuns reads no cell. One that has runs has a timer.
+func (v *visit) mayHaveRuns(cell cellops.Info) bool { return cell.Wake != 0 && v.triesRuns() }
+
+// Safeguard: no run holds a rollback.
+func (v *visit) triesRuns() bool { return !v.rollback && v.service.kernel.App.Has(app.OnRun) }
+
+// hasRuns is true if it cannot tell, so that the cell's trial finds out why.
+func (v *visit) hasRuns(ctx context.Context, image engine.Image) bool {
+	if !v.mayHaveRuns(image.Info) {
+		return false
+	}
+	has, err := cellfile.HasLiveRuns(ctx, v.service.kernel.Pool, v.service.kernel.Engine.Open(ctx, image), image.Info.Bytes)
+	return has || err != nil
 }
 
 // scanNext goes through one range, by preference one that is not complete.
@@ -118,7 +141,7 @@ func (v *visit) scanRange(ctx context.Context, span keyspace.Range, first bool) 
 	if !v.needsCells() {
 		return true, nil
 	}
-	if first && !v.findings.schemas.sparesMost() {
+	if first && v.needsAllCells() && !v.findings.schemas.sparesMost() {
 		if err := v.service.kernel.Engine.Lend(ctx, span, v.to.Node); err != nil {
 			return false, err
 		}
@@ -162,7 +185,10 @@ func (v *visit) leastRest(first bool) float64 {
 
 // untried returns the cells of a range that have changed since their trial, or have had none. They share one proof.
 func (v *visit) untried(ctx context.Context, span keyspace.Range) ([]*sample, error) {
-	images, proof, err := v.service.kernel.Engine.UnsavedImages(ctx, span, func(cell cellops.Info) bool { return v.findings.wants(span, cell) && !kernel.IsEmpty(cell) })
+	all := v.needsAllCells()
+	images, proof, err := v.service.kernel.Engine.UnsavedImages(ctx, span, func(cell cellops.Info) bool {
+		return v.findings.wants(span, cell) && !kernel.IsEmpty(cell) && (all || v.mayHaveRuns(cell))
+	})
 	samples := make([]*sample, len(images))
 	for i, image := range images {
 		samples[i] = &sample{trial: trial{Image: image}, proof: proof}
@@ -180,6 +206,12 @@ func (v *visit) rehearseSome(ctx context.Context, samples []*sample) ([]*sample,
 		next := samples[0]
 		samples = samples[1:]
 		schema, spared := v.spare(ctx, next.Image)
+		// Safeguard: every cell's runs are replayed.
+		if next.Runs = v.hasRuns(ctx, next.Image); next.Runs {
+			spared = void
+		} else if !v.needsAllCells() {
+			spared = alike
+		}
 		if spared != void {
 			v.findings.note(next, spared, result{})
 			continue

@@ -39,6 +39,8 @@ type introduction struct {
 	Migrations int    `json:"migrations"`
 	Checks     bool   `json:"checks"`
 	Vacant     bool   `json:"vacant"`
+	// Runs says that its app has runs. One that has none can tell that a cell's diverge, and need not be vacant for that.
+	Runs bool `json:"runs,omitempty"`
 	// Busy says that its host has little processor time to spare, and Idle that it has plenty.
 	Busy bool `json:"busy,omitempty"`
 	Idle bool `json:"idle,omitempty"`
@@ -59,6 +61,9 @@ func (i introduction) load() hostcpu.Load {
 func (i introduction) needsCells(migrations []string) bool {
 	return i.Checks && i.Vacant || i.migrates(migrations)
 }
+
+// replays reports whether the successor can try the journals of a cell's runs.
+func (i introduction) replays() bool { return i.Vacant || !i.Runs }
 
 // migrates reports whether the successor has a migration that is not among these.
 func (i introduction) migrates(migrations []string) bool {
@@ -81,8 +86,8 @@ type blankTrial struct {
 }
 
 func (b *blankTrial) start(svc *Service) {
-	schema := control.Schema{Sum: sumOf(svc.kernel.App.Migrations), Checks: svc.kernel.App.Has(app.OnCheck)}
-	b.schema.Store(&control.Schema{Sum: schema.Sum, Checks: schema.Checks, Trying: true})
+	schema := control.Schema{Sum: sumOf(svc.kernel.App.Migrations), Checks: svc.kernel.App.Has(app.OnCheck), Runs: svc.kernel.App.Has(app.OnRun)}
+	b.schema.Store(&control.Schema{Sum: schema.Sum, Checks: schema.Checks, Runs: schema.Runs, Trying: true})
 	var done context.CancelFunc
 	b.awaited, done = context.WithTimeout(svc.kernel.Context(), blankPatience)
 	ctx, e := svc.kernel.Context(), svc.kernel.Engine
@@ -112,7 +117,7 @@ func (svc *Service) Mount(mux *http.ServeMux) {
 		load := svc.stage.hostLoad()
 		return introduction{
 			Sum: svc.blank.schema.Load().Sum, Migrations: len(svc.kernel.App.Migrations), Checks: svc.kernel.App.Has(app.OnCheck), Vacant: svc.kernel.Engine.Vacant(),
-			Busy: load == hostcpu.Busy, Idle: load == hostcpu.Idle,
+			Runs: svc.kernel.App.Has(app.OnRun), Busy: load == hostcpu.Busy, Idle: load == hostcpu.Idle,
 		}, svc.mustBe(to)
 	})
 	mux.HandleFunc("POST "+TryPath, svc.serveTrials)
@@ -156,6 +161,7 @@ func (svc *Service) performFor(ctx context.Context, t trial) result {
 		return result{Void: true, Cause: "too many handlers never return"}
 	}
 	t.Unchecked = t.Unchecked || !vacant
+	t.Runs = t.Runs && (vacant || !svc.kernel.App.Has(app.OnRun))
 	return svc.perform(ctx, svc.kernel.Engine, t)
 }
 

@@ -21,6 +21,7 @@ import (
 	"sluice.dev/sluice/internal/node/redact"
 	"sluice.dev/sluice/internal/node/reply"
 	"sluice.dev/sluice/internal/node/request"
+	"sluice.dev/sluice/internal/node/runs"
 	"sluice.dev/sluice/internal/node/sched"
 	"sluice.dev/sluice/internal/node/sockets"
 	"sluice.dev/sluice/internal/protocol/cellops"
@@ -41,6 +42,8 @@ type trial struct {
 	// Unchecked leaves out App.Check, and Spare so many of the last migrations.
 	Unchecked bool
 	Spare     int
+	// Runs has the journals of the cell's runs replayed, after App.Check.
+	Runs bool
 	// Again says that it has failed before.
 	Again bool
 	// Answers are those that other cells have given to its first run.
@@ -58,6 +61,7 @@ const (
 	migrating phase = iota
 	handling
 	checking
+	replaying
 )
 
 // result is what came of a trial.
@@ -151,7 +155,11 @@ func (p *trialRun) run() error {
 	if err := p.migrate(); err != nil {
 		return err
 	} else if !p.hasEvent() {
-		return p.check()
+		if err := p.check(); err != nil || !p.Runs {
+			return err
+		}
+		p.result.Phase = replaying
+		return runs.Rehearse(p.kernel)
 	}
 	p.result.Phase = handling
 	written, err := p.handle()
@@ -285,8 +293,8 @@ func (p *trialRun) admit(q *request.Attempt) error {
 
 // explain returns no fault for an error that is not the release's.
 func (p *trialRun) explain(err error) (control.Fault, string) {
-	subject := [...]string{migrating: "migrating", handling: "the handler", checking: "App.Check"}[p.result.Phase]
-	fault := [...]control.Fault{migrating: control.FaultMigration, handling: control.FaultError, checking: control.FaultCheck}[p.result.Phase]
+	subject := [...]string{migrating: "migrating", handling: "the handler", checking: "App.Check", replaying: "the replay of a run"}[p.result.Phase]
+	fault := [...]control.Fault{migrating: control.FaultMigration, handling: control.FaultError, checking: control.FaultCheck, replaying: control.FaultRun}[p.result.Phase]
 	status, answered := errors.AsType[statusError](err)
 	migration, inMigration := errors.AsType[*celldb.MigrationError](err)
 	if inMigration {
@@ -307,7 +315,7 @@ func (p *trialRun) explain(err error) (control.Fault, string) {
 		return control.FaultRejection, status.Error()
 	case answered && status.said != "":
 		return fault, redact.OneLine(status.Error() + ": " + p.withoutSecrets(status.said))
-	case answered, inMigration, errors.Is(err, kernel.ErrNoCallback), errors.Is(err, errRedirectLoop):
+	case answered, inMigration, errors.Is(err, runs.ErrDiverges), errors.Is(err, kernel.ErrNoCallback), errors.Is(err, errRedirectLoop):
 		return fault, redact.OneLine(err.Error())
 	}
 	if said := p.kernel.LastComplaint(); said != nil && errors.Is(err, kernel.ErrPanicked) {

@@ -41,6 +41,8 @@ type visit struct {
 	service  *Service
 	findings *findings
 	to       successor
+	// rollback is as in the order.
+	rollback bool
 	ctx      context.Context
 	end      context.CancelFunc
 	// known is nil while the successor is out of reach.
@@ -55,6 +57,7 @@ type visit struct {
 
 func startVisit(svc *Service, f *findings, to successor) *visit {
 	v := &visit{service: svc, findings: f, to: to, doubting: make(chan struct{}, 1)}
+	f.with(func() { v.rollback = f.order.Rollback })
 	v.ctx, v.end = context.WithCancel(svc.kernel.Context())
 	go func() {
 		// The last visit's calls may be slow to learn that its successor died, and their suspects must be retried first.
@@ -314,7 +317,7 @@ func (v *visit) rerun(ctx context.Context, t trial, failure result) result {
 	if v.service.stage.copies.Lingering() >= maxLingeringReruns {
 		return result{Void: true}
 	}
-	t.Unchecked = failure.Phase != checking
+	t.Unchecked, t.Runs = failure.Phase != checking, failure.Phase == replaying
 	return v.service.perform(ctx, v.service.kernel.Engine, t)
 }
 

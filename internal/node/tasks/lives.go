@@ -7,7 +7,7 @@ import (
 	"time"
 
 	"sluice.dev/sluice/internal/node/app"
-	"sluice.dev/sluice/internal/node/celldb/timerdb"
+	"sluice.dev/sluice/internal/node/celldb/taskdb"
 	"sluice.dev/sluice/internal/node/kernel"
 	"sluice.dev/sluice/internal/node/sched"
 )
@@ -115,8 +115,8 @@ func over() context.Context {
 func (r *running) outlived(in *kernel.Call) error {
 	switch {
 	case r.started != nil: // Its record follows the cell, and goes back with it in a restore.
-		timer, err := timerdb.Of(in.DB).Find(r.started.timer)
-		if err == nil && timer.Due == 0 {
+		t, found, err := taskdb.Of(in.DB).Find(r.started.timer)
+		if err == nil && (!found || t.Result.IsCancelled()) {
 			return errUnwanted
 		}
 		return err

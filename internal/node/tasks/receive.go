@@ -2,6 +2,7 @@ package tasks
 
 import (
 	"context"
+	"strings"
 
 	"sluice.dev/sluice/internal/node/celldb/taskdb"
 	"sluice.dev/sluice/internal/node/delivery"
@@ -24,17 +25,21 @@ func (rn *Runner) Receive(ctx context.Context, r *link.Request) (*link.Response,
 	if err != nil {
 		return nil, err
 	}
-	in, err := delivery.NewIntake(r, turns, rn.sampler)
+	sampler, partJob, lastJob := rn.sampler, ProgressJob, newsJob
+	if strings.HasPrefix(delivery.SenderOf(r.Body), keptPrefix) {
+		sampler, partJob, lastJob = unsampled{}, rn.roster.Keeper.PartJob, rn.roster.Keeper.NewsJob
+	}
+	in, err := delivery.NewIntake(r, turns, sampler)
 	if err != nil {
 		leave()
 		return nil, err
 	}
 	rn.kernel.Stats.Touch()
 	turns.brief = false
-	recorded := in.TakeItems(ctx, ProgressJob)
+	recorded := in.TakeItems(ctx, partJob)
 	if recorded {
 		turns.brief = true
-		recorded = in.Run(ctx, newsJob(in.Parcel))
+		recorded = in.Run(ctx, lastJob(in.Parcel))
 	}
 	leave()
 	if recorded && in.Result.State != taskdb.UnderWay {

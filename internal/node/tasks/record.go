@@ -52,28 +52,33 @@ func (r *Roster) Fire(c *kernel.Call, timer timerdb.Timer) error {
 	})
 }
 
-// check gives the task up if it neither runs on this node, nor has been heard from. One whose node is alive may only
-// be cut off, and gets as long as that node would go on trying.
+// check gives the task up unless it may be alive.
 func (r *Roster) check(c *kernel.Call, t taskdb.Record) error {
-	if r.has(c.Cell, t.ID) {
-		return save(c, t)
-	}
-	next, alive := r.heartbeats.Check(t.ID, c.View.Tenure(), 0)
-	if _, node, named := strings.Cut(t.ID, nodeMark); named && node != c.Name {
-		vouched := r.Witness.Vouches(node) // The controller must have been asked before the task falls silent.
-		switch {
-		case alive:
-		case vouched || r.signals(c, node):
-			next, alive = r.heartbeats.Check(t.ID, c.View.Tenure(), time.Duration(c.Limits.GraceMillis)*time.Millisecond+parcelTime(c.Program))
-		default:
-			r.Witness.TakeForDead(node)
-		}
-	}
-	if alive {
+	if next, alive := r.Watch(c, t.ID); alive {
 		return saveFor(c, t, next)
 	}
 	t.Result.State = taskdb.Lost
 	return save(c, t)
+}
+
+// Watch reports whether a task runs on this node or has been heard from, and if so how soon to ask again. One whose node is alive may only
+// be cut off, and gets as long as that node would go on trying.
+func (r *Roster) Watch(c *kernel.Call, task string) (next time.Duration, alive bool) {
+	if r.has(c.Cell, task) {
+		return heartbeat.CheckInterval, true
+	}
+	next, alive = r.heartbeats.Check(task, c.View.Tenure(), 0)
+	if _, node, named := strings.Cut(task, nodeMark); named && node != c.Name {
+		vouched := r.Witness.Vouches(node) // The controller must have been asked before the task falls silent.
+		switch {
+		case alive:
+		case vouched || r.signals(c, node):
+			next, alive = r.heartbeats.Check(task, c.View.Tenure(), time.Duration(c.Limits.GraceMillis)*time.Millisecond+parcelTime(c.Program))
+		default:
+			r.Witness.TakeForDead(node)
+		}
+	}
+	return next, alive
 }
 
 // signals reports whether a node may be alive, by what the store says.

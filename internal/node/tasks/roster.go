@@ -11,9 +11,12 @@ import (
 type Roster struct {
 	// heartbeats knows of those that run elsewhere.
 	heartbeats heartbeat.Monitor
+	exits      exits
 	// Witness and Beacon know of those tasks' nodes.
 	Witness heartbeat.Witness
 	Beacon  heartbeat.Beacon
+	// Keeper has the records of kept tasks. It is set before the first begins.
+	Keeper Keeper
 
 	mu    sync.Mutex
 	cells map[string]*cellTasks

@@ -45,6 +45,8 @@ type started struct {
 	began time.Time
 	work  app.Closure
 	cause tracing.Cause
+	// kept is nil for a task from sluice.Start.
+	kept *Kept
 	// news rings when there is more to send.
 	news clock.Bell
 
@@ -65,17 +67,26 @@ func Start(c *kernel.Call, name string, work app.Closure) error {
 	case len(name) > maxNameBytes:
 		return fmt.Errorf("a task's name of %d bytes is over the limit of %d", len(name), maxNameBytes)
 	}
-	t := &started{timer: string(taskdb.Timers) + rand.Text() + nodeMark + c.Name, began: time.Now(), work: work, news: clock.NewBell(), roomier: make(chan struct{})}
+	t := newStarted(string(taskdb.Timers)+rand.Text()+nodeMark+c.Name, work)
 	if err := save(c, taskdb.Record{ID: t.timer, Name: name}); err != nil {
 		return err
 	}
-	t.cause = c.View.Onward()
 	c.Leave(delivery.TaskKey(c.Cell, t.timer))
+	want(c, t)
+	return nil
+}
+
+func newStarted(timer string, work app.Closure) *started {
+	return &started{timer: timer, began: time.Now(), work: work, news: clock.NewBell(), roomier: make(chan struct{})}
+}
+
+// want has a task run once the call is committed.
+func want(c *kernel.Call, t *started) {
+	t.cause = c.View.Onward()
 	w := kernel.State[wanted](c)
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	w.started = append(w.started, t)
-	return nil
 }
 
 // Prepare drops the started tasks whose records a savepoint has undone, or that go with a deleted cell.
@@ -90,13 +101,13 @@ func Prepare(c *kernel.Call) (err error) {
 		w.started = nil
 	}
 	w.started = slices.DeleteFunc(w.started, func(t *started) bool {
+		if t.kept != nil {
+			return false
+		}
 		_, found, looking := taskdb.Of(c.DB).Find(t.timer)
-		err = errors.Join(err, looking)
+		err, c.ChangesData = errors.Join(err, looking), c.ChangesData || found
 		return !found
 	})
-	if len(w.started) > 0 {
-		c.ChangesData = true
-	}
 	return err
 }
 
@@ -109,13 +120,17 @@ func Progress(ctx context.Context, c *kernel.Call, part []byte) error {
 	if err := delivery.CheckPayload("a part", part); err != nil {
 		return err
 	}
-	t := task.started
+	return task.started.send(ctx, slices.Clone(part))
+}
+
+// send queues a part, once there is room for it.
+func (t *started) send(ctx context.Context, part []byte) error {
 	for weight := maildb.LetterWeight + len(part); ; {
 		t.mu.Lock()
 		roomier, ended, fits := t.roomier, t.result.State != taskdb.UnderWay, t.weight+weight <= delivery.ParcelWeight
 		if fits && !ended {
 			t.count, t.weight = t.count+1, t.weight+weight
-			t.parts = append(t.parts, maildb.Letter{Postmark: maildb.Postmark{Seq: t.count}, Payload: slices.Clone(part)})
+			t.parts = append(t.parts, maildb.Letter{Postmark: maildb.Postmark{Seq: t.count}, Payload: part})
 		}
 		t.mu.Unlock()
 		if ended {
@@ -168,6 +183,10 @@ func (rn *Runner) runStarted(cell string, tenure context.Context, proof engine.P
 	go func() {
 		e := taskdb.Result{State: taskdb.Lost}
 		defer func() { t.end(e) }()
+		if t.kept != nil {
+			e = rn.runKept(working, cell, proof, t)
+			return
+		}
 		var result []byte
 		run := func(ctx context.Context, c *kernel.Call) error {
 			e = delivery.ErrorResult(kernel.ErrGoexit)

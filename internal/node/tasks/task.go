@@ -105,28 +105,28 @@ func (rn *Runner) Committed(c *kernel.Call, proof engine.Proof) {
 }
 
 // commitInOwnTurn is kernel.Commit that waits for its turn however long that takes.
-func commitInOwnTurn(ctx context.Context, k *kernel.Live, cell string, j kernel.Job[error]) (error, engine.Proof, error) {
+func commitInOwnTurn[T any](ctx context.Context, k *kernel.Live, cell string, j kernel.Job[T]) (none T, _ engine.Proof, _ error) {
 	j.Arrived = time.Now()
 	turn, err := k.Scheduler.EnterForTask(ctx, cell)
 	if err != nil {
-		return nil, nil, err
+		return none, nil, err
 	}
 	defer turn.Leave()
 	return kernel.CommitInTurn(ctx, k, turn, j)
 }
 
 // commitBetweenStalls is commitInOwnTurn, but holds no turn while the app's process is stalled.
-func commitBetweenStalls(ctx context.Context, k *kernel.Live, cell string, j kernel.Job[error]) (error, engine.Proof, error) {
+func commitBetweenStalls[T any](ctx context.Context, k *kernel.Live, cell string, j kernel.Job[T]) (none T, _ engine.Proof, _ error) {
 	for {
-		failure, proof, err := commitInOwnTurn(ctx, k, cell, j)
+		result, proof, err := commitInOwnTurn(ctx, k, cell, j)
 		stall, stalled := errors.AsType[app.StalledError](err)
 		if !stalled {
-			return failure, proof, err
+			return result, proof, err
 		}
 		select {
 		case <-stall.Over:
 		case <-ctx.Done():
-			return nil, nil, context.Cause(ctx)
+			return none, nil, context.Cause(ctx)
 		}
 	}
 }

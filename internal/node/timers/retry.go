@@ -24,8 +24,12 @@ func (l *Loop) retryAll() {
 
 // inCellsDueBy runs a transaction in each cell that wakes by then and is not held, in the background.
 func (l *Loop) inCellsDueBy(latest time.Time, run func(*kernel.Call) error) {
+	l.inCells(l.kernel.Engine.Due(latest.UnixMilli()), run)
+}
+
+func (l *Loop) inCells(cells []string, run func(*kernel.Call) error) {
 	ctx := l.kernel.Context()
-	for _, cell := range l.kernel.Engine.Due(latest.UnixMilli()) {
+	for _, cell := range cells {
 		_, _, err := kernel.Commit(ctx, l.kernel, sched.Background, cell, kernel.Job[struct{}]{Run: func(c *kernel.Call) (none struct{}, _ error) {
 			if l.holds.IsHeld(cell) {
 				return none, nil

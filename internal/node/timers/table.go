@@ -59,6 +59,8 @@ type Table struct {
 	Own []Own
 	// ExpireRemnant is what waking a cell that does not exist does.
 	ExpireRemnant func(*kernel.Call)
+	// Arrived is called in cells that have come to the node, if the app has runs.
+	Arrived func(*kernel.Call) error
 	// Watched reports whether a cell with a marked wake time need not be woken for that.
 	Watched func(cell string) bool
 }

@@ -18,6 +18,8 @@ type Schema struct {
 	// Sum stands for the list of migrations. Checks says that the app has a Check.
 	Sum    uint64 `json:"sum,omitempty"`
 	Checks bool   `json:"checks,omitempty"`
+	// Runs says that the app has runs, whose journals the next release must be able to replay.
+	Runs bool `json:"runs,omitempty"`
 	// A node tries its migrations on an empty database as it starts. Trying says that
 	// this has not ended, and Failure is the cause if it has ended badly.
 	Trying  bool   `json:"trying,omitempty"`
@@ -25,7 +27,7 @@ type Schema struct {
 }
 
 // Spares reports whether cells can come from a node with the old schema without being rehearsed.
-func (s Schema) Spares(old Schema) bool { return s.Sum == old.Sum && !s.Checks }
+func (s Schema) Spares(old Schema) bool { return s.Sum == old.Sum && !s.Checks && !old.Runs }
 
 // RehearsalLapse is how long a RehearsalOrder stands unless it is repeated.
 const RehearsalLapse = 15 * time.Second
@@ -48,6 +50,8 @@ type RehearsalOrder struct {
 	Round int `json:"round,omitempty"`
 	// Ranges are those whose every cell is to be migrated and checked, in this order.
 	Ranges []keyspace.Range `json:"ranges,omitempty"`
+	// Rollback says that To's release is one, which no run's journal may hold up.
+	Rollback bool `json:"rollback,omitempty"`
 	// Requests is for how long in all requests are sampled, from any of the holder's cells. If To fails or changes meanwhile, the time starts again.
 	Requests time.Duration `json:"requests,omitempty"`
 	// Past is how much of that time may be from before the order, if the holder has kept those reads. One of protocol 6 keeps none.
@@ -160,6 +164,8 @@ const (
 	FaultMigration Fault = "migration"
 	FaultSize      Fault = "size"
 	FaultCheck     Fault = "check"
+	// FaultRun is a run that cannot replay its journal.
+	FaultRun Fault = "run"
 	// FaultError is a 5xx, a panic or a returned error, and FaultRejection a 4xx.
 	FaultError     Fault = "error"
 	FaultRejection Fault = "rejection"

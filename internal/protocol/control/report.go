@@ -214,6 +214,8 @@ type Traffic struct {
 	MailStalled time.Duration `json:"mailStalled,omitempty"`
 	// TimersOverQuota says that the storage quota has just refused what a timer wrote, so that the timer stays due.
 	TimersOverQuota bool `json:"timersOverQuota,omitempty"`
+	// StoppedRuns counts those of the node's cells.
+	StoppedRuns StoppedRuns `json:"stoppedRuns,omitzero"`
 	// Idle is the time since the last request or timer.
 	Idle time.Duration `json:"idle"`
 	// Unvisited is the time since the last request or socket message, whatever timers and tasks have done.

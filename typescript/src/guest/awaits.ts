@@ -5,13 +5,13 @@ import { readStatus, type Run, type Status } from "./run.js";
 import { hasSetTimer } from "./thread.js";
 import { Type, type Reader, type Writer } from "./wire.js";
 
-/** How such a call has ended. Only a question has data. */
+/** How such a call has ended. Only a question or a run's call has data. */
 export interface Settlement {
   readonly status: Status | undefined;
   readonly data: Buffer;
 }
 
-type Transaction = (cell: Cell) => Promise<void>;
+type Transaction = (cell: Cell) => Promise<Payload | undefined>;
 
 /** The calls that the node has yet to settle. */
 const awaited = new Map<number, { readonly settle: (how: Settlement) => void; readonly transaction: Transaction | undefined }>();

@@ -4,6 +4,7 @@ import { CellContext, SignalContext, type Occasion } from "./contexts.js";
 import { isDetached, serveDetached } from "./detached.js";
 import { admitRequest, isReadOnly, serveRequest } from "./http.js";
 import { errorOf, readStatus, Run, type Status } from "./run.js";
+import { runDurably } from "./runs.js";
 import { runTask, runTransaction } from "./tasks.js";
 import { Type, Writer, type Reader } from "./wire.js";
 
@@ -77,7 +78,8 @@ const kinds = new Map<string, [member: keyof App, handler: Handler]>([
   ["drain", ["onDrain", inCell((app, { name }, cell) => app.onDrain?.(name, cell))]],
   ["close", ["onClose", inCell((app, { name }, cell) => app.onClose?.(name, cell))]],
   ["task", ["tasks", async (occasion, frame) => ({ data: await runTask(occasion, frame) })]],
-  ["transact", ["tasks", (occasion, frame) => runTransaction(occasion, frame).then(() => ({}))]],
+  ["transact", ["tasks", async (occasion, frame) => ({ data: await runTransaction(occasion, frame) })]],
+  ["run", ["runs", (occasion, frame) => runDurably(occasion, frame).then(() => ({}))]],
 ]);
 
 /** Lists the kinds of event that an app takes. */

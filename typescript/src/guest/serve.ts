@@ -46,6 +46,9 @@ export function serve(load: () => Promise<{ default?: unknown }>): void {
         await warmUp();
         const hello = new Writer(Type.hello, nobody.id).uint(version).texts(kindsOf(app));
         hello.texts(app.migrations ?? []).texts(typeof app.readOnly === "object" ? app.readOnly.map((method) => method.toUpperCase()) : []);
+        if (app.runs) {
+          hello.texts(Object.keys(app.runs));
+        }
         reportMemory();
         onceIdle(() => {
           queue(hello);
@@ -70,6 +73,9 @@ function appIn(module: { default?: unknown }): App {
   }
   if (typeof app.detached !== typeof app.serve || !["function", "undefined"].includes(typeof app.serve)) {
     throw new TypeError("the app must have both of the functions detached and serve, or neither");
+  }
+  if (app.runs !== undefined && !(Object(app.runs) === app.runs && Object.values(app.runs).every((f) => typeof f === "function"))) {
+    throw new TypeError("the app's runs must be an object of functions");
   }
   return app as App;
 }

@@ -32,6 +32,7 @@ export class TaskContext extends RunContext implements Task {
       (frame) => frame.text("transact"),
       async (cell) => {
         await (lastRun = (async () => f(cell))());
+        return undefined;
       },
     ).then(ownTurn);
     if (status?.code === "thrown") {
@@ -51,10 +52,10 @@ export async function runTask(occasion: Occasion, frame: Reader): Promise<Payloa
   return (await task.call(occasion.app.tasks, new TaskContext(occasion), deserialize(frame.bytes()))) ?? "";
 }
 
-export async function runTransaction(occasion: Occasion, frame: Reader): Promise<void> {
+export async function runTransaction(occasion: Occasion, frame: Reader): Promise<Payload> {
   const transaction = transactionOf(frame.uint());
   if (!transaction) {
     throw new Error("the task no longer waits for this transaction");
   }
-  await CellContext.lend(occasion, await ownTurn(transaction));
+  return (await CellContext.lend(occasion, await ownTurn(transaction))) ?? "";
 }

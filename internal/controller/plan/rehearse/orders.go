@@ -57,8 +57,9 @@ func (p *Planner) Orders(roll Rollout, pairs []Pair) Orders {
 	orders, policy := Orders{}, f.Record.Spec.Rollout
 	// The findings must go on showing that sampling has ended, until the record says so.
 	samples := roll.Sampling != nil || roll.Sampled && !f.Record.Progress.Rollout.Sampled
+	release, _ := f.Record.Release(roll.Release)
 	order := func(from, successor *node, cells bool) {
-		o := &control.RehearsalOrder{To: successor.Node.Node, Round: roll.Round()}
+		o := &control.RehearsalOrder{To: successor.Node.Node, Round: roll.Round(), Rollback: release.RollbackTo != 0}
 		if cells && p.NeedsCells(from, successor) {
 			o.Ranges = from.Ranges
 		}

@@ -86,8 +86,11 @@ func (p *Planner) Unrehearsed(from, to *node, ranges []keyspace.Range) wait.Reas
 	return rangesRemain{node: from.Name, ranges: left, cellsTried: found.Cells.Tried, obstacle: found.Obstacle}
 }
 
-// NeedsStandIn reports whether the cells that go to a node must be rehearsed on another. One that holds cells runs no Check.
-func NeedsStandIn(target *node) bool { return target.Holds() && target.Said().Schema.Checks }
+// NeedsStandIn reports whether the cells that go to a node must be rehearsed on another. One that holds cells runs no Check, and replays no run.
+func NeedsStandIn(target *node) bool {
+	schema := target.Said().Schema
+	return target.Holds() && (schema.Checks || schema.Runs)
+}
 
 // MayCheck reports whether a node can rehearse what remains of another's cells.
 func (p *Planner) MayCheck(from, successor *node) bool {

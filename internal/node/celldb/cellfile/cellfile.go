@@ -11,6 +11,7 @@ import (
 	"sluice.dev/sluice/internal/node/celldb/answerdb"
 	"sluice.dev/sluice/internal/node/celldb/feeddb"
 	"sluice.dev/sluice/internal/node/celldb/maildb"
+	"sluice.dev/sluice/internal/node/celldb/rundb"
 	"sluice.dev/sluice/internal/node/celldb/socketdb"
 	"sluice.dev/sluice/internal/node/celldb/taskdb"
 	"sluice.dev/sluice/internal/node/celldb/timerdb"
@@ -18,8 +19,10 @@ import (
 	"sluice.dev/sluice/internal/protocol/feed"
 )
 
-// Catalog is for celldb.NewPool. It has all tables that have a celldb.Feature.
-var Catalog = []celldb.Tables{answerdb.Tables, timerdb.Tables, socketdb.Tables, maildb.OutboxTables, maildb.InboxTables, feeddb.Tables}
+// Catalog is for celldb.NewPool. It has all tables that have a celldb.Feature, or are in exports.
+var Catalog = []celldb.Tables{
+	answerdb.Tables, timerdb.Tables, socketdb.Tables, maildb.OutboxTables, maildb.InboxTables, feeddb.Tables, rundb.Tables, rundb.ItemTables,
+}
 
 // FirstTimer returns when that of a cell's file is due, or zero if it has none.
 func FirstTimer(ctx context.Context, p *celldb.Pool, file io.ReaderAt, size int64) (int64, error) {
@@ -30,6 +33,17 @@ func FirstTimer(ctx context.Context, p *celldb.Pool, file io.ReaderAt, size int6
 	defer s.Close()
 	timer, err := timerdb.Of(s).Next()
 	return timer.Due, err
+}
+
+// HasLiveRuns reports whether a cell's file has a run that has not ended.
+func HasLiveRuns(ctx context.Context, p *celldb.Pool, file io.ReaderAt, size int64) (bool, error) {
+	s, err := p.Open(ctx, file, size)
+	if err != nil {
+		return false, err
+	}
+	defer s.Close()
+	live, err := rundb.Of(s).Live()
+	return len(live) > 0, err
 }
 
 // WaitingEntries returns those that a cell's file has for the feed.

@@ -10,6 +10,7 @@ import (
 	"sluice.dev/sluice/internal/node/celldb/fencedb"
 	"sluice.dev/sluice/internal/node/celldb/maildb"
 	"sluice.dev/sluice/internal/node/celldb/purgedb"
+	"sluice.dev/sluice/internal/node/celldb/rundb"
 	"sluice.dev/sluice/internal/node/celldb/timerdb"
 	"sluice.dev/sluice/internal/protocol/cellmove"
 	"sluice.dev/sluice/internal/protocol/feed"
@@ -28,6 +29,8 @@ type Inheritance struct {
 	Marks [][]byte
 	// Restored, unless zero, is set among the file's timers.
 	Restored timerdb.Timer
+	// HoldRuns, unless empty, is why the file's runs are to wait for someone to resume them.
+	HoldRuns string
 	// Fence takes the place of any that the file has.
 	Fence cellmove.Fence
 }
@@ -45,6 +48,11 @@ func WithInheritance(ctx context.Context, p *celldb.Pool, file *io.SectionReader
 		}
 		if b.Restored.Due != 0 {
 			if err := timerdb.Of(s).Set(b.Restored); err != nil {
+				return err
+			}
+		}
+		if b.HoldRuns != "" {
+			if err := rundb.Of(s).HoldAll(b.HoldRuns, p.Calendar.Now()); err != nil {
 				return err
 			}
 		}

@@ -14,7 +14,7 @@ var upkeep = celldb.Upkeep{
 		"_sluice_requests", "_sluice_marks", "_sluice_sockets", "_sluice_outbox", "_sluice_feed", "_sluice_migrated",
 		"_sluice_mail", "_sluice_recipients", "_sluice_senders", "_sluice_had",
 	},
-	Rows: map[string]string{"_sluice_timers": `name IN ('_sluice:feed', '_sluice:mail', '_sluice:restored') OR ` + timerdb.OfAppOrIn(taskdb.Timers)},
+	Rows: map[string]string{"_sluice_timers": `name IN ('_sluice:', '_sluice:feed', '_sluice:mail', '_sluice:restored') OR ` + timerdb.OfAppOrIn(taskdb.Timers)},
 }
 
 // SameValues is celldb.SameValues for the data that the app can see, except its timers and tasks.

@@ -36,12 +36,24 @@ func ReadResult(r *codec.Reader) Result {
 	return Result{State(state), r.Bytes()}
 }
 
+// cancelledText is stored. To a node of 0.5.0, it is that of an ordinary failure.
+const cancelledText = "sluice: the task was cancelled"
+
+// Cancelled is the result of a task that the app has cancelled.
+func Cancelled() Result { return Result{Failed, []byte(cancelledText)} }
+
+// IsCancelled reports whether the result is from Cancelled.
+func (t Result) IsCancelled() bool { return t.State == Failed && string(t.Data) == cancelledText }
+
 // ForApp returns the last two arguments of App.OnResult.
 func (t Result) ForApp() ([]byte, error) {
 	switch t.State {
 	case Succeeded:
 		return t.Data, nil
 	case Failed:
+		if t.IsCancelled() {
+			return nil, app.ErrTaskCancelled
+		}
 		return nil, errors.New(string(t.Data))
 	}
 	return nil, app.ErrTaskLost

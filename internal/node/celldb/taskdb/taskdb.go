@@ -3,6 +3,8 @@
 package taskdb
 
 import (
+	"cmp"
+
 	"sluice.dev/sluice/internal/base/codec"
 	"sluice.dev/sluice/internal/node/celldb"
 	"sluice.dev/sluice/internal/node/celldb/timerdb"
@@ -53,6 +55,16 @@ func (rs Records) Find(id string) (_ Record, found bool, _ error) {
 
 // Remove forgets a task.
 func (rs Records) Remove(id string) error { return rs.timers.Cancel(id) }
+
+// All lists them.
+func (rs Records) All() (all []Record, _ error) {
+	ids, err := rs.timers.IDs(Timers)
+	for _, id := range ids {
+		t, _, finding := rs.Find(string(Timers) + id)
+		all, err = append(all, t), cmp.Or(err, finding)
+	}
+	return all, err
+}
 
 // Count returns how many there are.
 func (rs Records) Count() (int, error) {

@@ -24,6 +24,13 @@ const Own = "_sluice:"
 // Restored is set from a restore or an import of the cell until App.OnRestore has succeeded.
 const Restored = Own + "restored"
 
+// Runs is set while the cell has runs, for the first that is due. Sluice 0.5.0 would give a timer that it does not know to App.OnTimer, and then drop it.
+// So this one is stored as due after Parked, a time that never comes. It also has the only name of Sluice's own that HastenOwn leaves out.
+const Runs = Own
+
+// Parked is added to the stored time of Runs. It is above any other timer's.
+const Parked int64 = 1 << 48
+
 // Timer is a call that a cell has asked for.
 type Timer struct {
 	Name string
@@ -36,6 +43,10 @@ type Timer struct {
 
 // Set replaces any timer of the same name.
 func (tb Table) Set(t Timer) error {
+	// Safeguard: a node of 0.5.0 never fires the runs' timer.
+	if t.Name == Runs {
+		t.Due += Parked
+	}
 	return tb.db.Write(Tables, func(c celldb.SQL) error {
 		return c.Run(`INSERT OR REPLACE INTO _sluice_timers VALUES (?, ?, ?, ?)`, nil, t.Name, t.Due, t.Failures, t.Payload)
 	})
@@ -88,7 +99,15 @@ func (tb Table) Cancel(name string) error {
 
 // Next returns the earliest timer, or the zero Timer.
 func (tb Table) Next() (Timer, error) {
-	return tb.find(`SELECT name, due, failures, payload FROM _sluice_timers ORDER BY due LIMIT 1`)
+	first, err := tb.find(`SELECT name, due, failures, payload FROM _sluice_timers ORDER BY due LIMIT 1`)
+	if first.Due == 0 || first.Name == Runs || err != nil {
+		return first, err
+	}
+	runs, err := tb.Find(Runs)
+	if runs.Due != 0 && runs.Due < first.Due {
+		return runs, err
+	}
+	return first, err
 }
 
 // Find returns the timer of a name, or the zero Timer.
@@ -107,7 +126,14 @@ func (tb Table) find(query string, args ...any) (t Timer, err error) {
 }
 
 func timerIn(row *sqlite3.Stmt) Timer {
-	return Timer{row.ColumnText(0), max(row.ColumnInt64(1), 1), row.ColumnInt64(2), row.ColumnBlob(3, nil)}
+	return Timer{row.ColumnText(0), max(dueIn(row), 1), row.ColumnInt64(2), row.ColumnBlob(3, nil)}
+}
+
+func dueIn(row *sqlite3.Stmt) int64 {
+	if string(row.ColumnRawText(0)) == Runs {
+		return row.ColumnInt64(1) - Parked
+	}
+	return row.ColumnInt64(1)
 }
 
 // Touched reports whether the session may have changed a timer.

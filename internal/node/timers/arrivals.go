@@ -1,0 +1,57 @@
+package timers
+
+import (
+	"math"
+	"slices"
+	"sync"
+	"time"
+
+	"sluice.dev/sluice/internal/node/app"
+	"sluice.dev/sluice/internal/node/celldb/timerdb"
+	"sluice.dev/sluice/internal/node/kernel"
+)
+
+// Arrivals looks after the runs of the cells that come to a node.
+type Arrivals struct {
+	Loop *Loop
+
+	mu sync.Mutex
+	// gains is the engine's count at the last look, and looked its time.
+	gains  uint64
+	looked time.Duration
+}
+
+// Greet calls Table.Arrived in the background, in those of the cells that have come since its last call whose runs may need it.
+// A run that only waits is not among them, unless its wait ends soon.
+func (a *Arrivals) Greet() {
+	l, k := a.Loop, a.Loop.kernel
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	gains := k.Engine.Gains()
+	if gains == a.gains || !k.App.Has(app.OnRun) {
+		return
+	}
+	since := a.looked
+	a.gains, a.looked = gains, k.Clock.Now()
+	go func() {
+		now := k.Calendar.ForTimers()
+		urgent, soon := k.Engine.Due(now.Add(mostAfterRefusal).UnixMilli()), k.Engine.Due(now.Add(Retry.Most).UnixMilli())
+		// A node of 0.5.0 takes the time of timerdb.Runs as it is stored.
+		parked := without(k.Engine.Due(math.MaxInt64), k.Engine.Due(timerdb.Parked-1))
+		cells := slices.DeleteFunc(slices.Concat(urgent, without(soon, urgent), parked), func(cell string) bool {
+			return k.Engine.HeldFor(cell) > k.Clock.Now()-since+Tick
+		})
+		l.inCells(cells, func(c *kernel.Call) error {
+			c.RenewsWake = c.View.Info().Wake >= timerdb.Parked
+			return l.table.Arrived(c)
+		})
+	}()
+}
+
+// without changes all. The others are sorted.
+func without(all, others []string) []string {
+	return slices.DeleteFunc(all, func(cell string) bool {
+		_, found := slices.BinarySearch(others, cell)
+		return found
+	})
+}

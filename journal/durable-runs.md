@@ -1,0 +1,52 @@
+# A run is a journal in its cell
+
+## The problem
+
+An agent's loop outlasts a deploy, and a task does not: it gets `limits.grace` on its old node and is then lost. In a trial of 0.5.0, a stock SDK's loop in one task never finished
+across two deploys (0 of 6), and 231 of its 398 paid calls were repeats. What worked was a state machine of 223 lines. The pad's agent had a small one of its own: three tables, and callbacks for
+progress, results and closed streams.
+
+## What was built
+
+The function is called again from its start, and a journal answers its earlier calls. One call of the function is a leg. A leg is a task: it has the same grace, heartbeats and parcels, and
+only its record is kept elsewhere. [The package](../internal/node/runs/doc.go) has all rules. TypeScript passes each call to the node, also in a replay.
+
+The options below were weighed by reading the code and by reasoning. Only the chosen ones were built, so the others have no figures.
+
+| question | chosen | rejected |
+| --- | --- | --- |
+| What is one task? | A leg, which goes on from step to step. | A task for each step needs a replay for each, which is quadratic, and 1,000 steps would replay 500,000 entries. |
+| How does a call find its entry? | By position, and calls take turns. | By name lets steps overlap. But a new call may then rightly come before an old entry has been asked for, so only a timeout could tell that a replay has diverged. The rehearsal needs an exact answer. |
+| When does a run go on after a step? | Once the result is saved. | Going on at once saves a write's latency for each step, but a crash could then repeat several. |
+| Does a short sleep keep its leg? | No. Each wait ends the leg. | That would spare a replay, but is a second way to wait, and would hold an old node. |
+| Are failed steps retried? | No. The error is an entry. | Retries need a policy, and a paid call that was refused would be repeated unasked. A loop with a sleep is four lines. |
+| What does a bug in a release do? | A panic, a TypeError or a ReferenceError leaves the run stuck. | If every error ended the run, a rollback would come too late for it. |
+| How is a repeated step's output marked? | Its chunks are deleted, and no id comes twice. A reader whose last id is gone gets `restart`. | A stored marker would have every later reader get the void chunks too, and says nothing after a restore. |
+| How does a stream end? | With no event, if the run is done. | A client that parses every event's data as its own JSON would trip over a last event of Sluice's. |
+
+## A program of 0.5.0
+
+A rollback to one must work, and it knows no runs. The first plan was a timer for each run. But 0.5.0 gives any timer that it does not know to `App.OnTimer`, and then drops it. A leg with a task's record would
+reach `App.OnResult` as lost. A trigger that refuses the deletion would keep the timer, but fails the rollback's release with errors, and 0.5.0 would refuse to import the file.
+
+So a cell has one timer for all its runs, stored 2^48 ms late, which 0.6.0 subtracts. Its name is exactly `_sluice:`, which 0.5.0 counts as its own, and leaves out when it hastens its own timers for a slow clock.
+A leg has no timer, so 0.5.0 answers its reports with 410 and the step runs again later. If 0.5.0 works out the cell's wake time afresh, that is the late one, and 0.6.0 looks for such cells when ranges come.
+
+Two things remain. If an app's timer is then the cell's first, the run goes on only once the cell wakes or a timer is written. And 0.5.0 drops tables that it does not know from exports and backups.
+Keeping journals as rows of the timers' table would have mended that, but the hastening would then have fed them to `App.OnTimer`.
+
+## Finding the cells that have runs
+
+The header has no bit left, and a new field in commits would be refused by 0.5.0. But a cell with runs always has a wake time. So the rehearsal opens only cells that have one, and only if the old app has runs.
+A node that gains ranges visits the cells that wake within ten minutes. That finds legs whose node has died, stuck runs that the new release may mend, and held ones for the status.
+A held or stuck run therefore costs a write each ten minutes. One that waits costs none.
+
+## After a crash
+
+A task is given up after 5 to 10 s of silence, since its node may only have handed its cell over. A node that recovers one whose process is known to have exited now gives its legs up at once.
+Other heirs, and a node that was only cut off, still wait for the silence.
+
+## Figures
+
+`TestRunsThroughRandomMovesAndCrashes` has four runs of eight steps each go through twelve faults, on real engines in virtual time. In six seeds with only rollouts, 72 in all, there were 192 calls for 192 steps.
+In six with 19 crashes, there were 208 calls for 192 steps, and each repeat had its step's key. Every transaction took effect once, and every output was whole.

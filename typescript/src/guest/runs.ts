@@ -1,0 +1,144 @@
+// A run's calls. The node keeps the journal and all its rules, so this only passes them on, one at a time.
+import { serialize } from "node:v8";
+import type { Cell, Payload, Run, RunFunction, Step } from "../index.js";
+import { begin } from "./awaits.js";
+import { deserialize } from "./buffers.js";
+import { RunContext, type Occasion } from "./contexts.js";
+import { describe } from "./failure.js";
+import { takeInterrupts } from "./interrupts.js";
+import { errorOf, type Run as Event } from "./run.js";
+import { ownTurn } from "./tasks.js";
+import type { Reader, Writer } from "./wire.js";
+
+/** The answer to "step" begins with this if the step is to be done. */
+const stepIsDue = "k".charCodeAt(0);
+
+/** Is what the function gets once it is not to go on. So no `catch` or `finally` takes a wait for a failure. */
+const never = (): Promise<never> => new Promise(() => undefined);
+
+function millisOf(what: string, ms: number): number {
+  if (typeof ms !== "number" || Number.isNaN(ms)) {
+    throw new RangeError(`${what} must be a number of milliseconds`);
+  }
+  return Math.min(Math.max(Math.ceil(ms), 0), Number.MAX_SAFE_INTEGER);
+}
+
+class DurableContext extends RunContext implements Run {
+  readonly id: string;
+  readonly #event: Event;
+  /** Settles after the last call so far. */
+  #last: Promise<unknown> = Promise.resolve();
+  /** Says whose code of the app's is running. */
+  #inside: "step" | "transaction" | undefined;
+
+  private constructor(occasion: Occasion, id: string) {
+    super(occasion);
+    this.id = id;
+    this.#event = occasion.run;
+  }
+
+  /** Calls a run's function, and also waits for the calls that it has not awaited. */
+  static async lend(occasion: Occasion, id: string, f: (run: Run) => unknown): Promise<void> {
+    const run = new DurableContext(occasion, id);
+    await f(run);
+    for (let awaited; awaited !== run.#last; await ownTurn(null)) {
+      await (awaited = run.#last);
+    }
+  }
+
+  async #call(addFields: (frame: Writer) => Writer, transaction?: (cell: Cell) => Promise<Payload>): Promise<Buffer> {
+    if (this.#event.isOver) {
+      return never();
+    }
+    const { status, data } = await begin(this.#event, (frame) => addFields(frame.text("run")), transaction).then(ownTurn);
+    if (status?.code === "ended") {
+      return never();
+    }
+    if (status) {
+      throw errorOf(status);
+    }
+    return data;
+  }
+
+  #inTurn<T>(call: () => Promise<T>): Promise<T> {
+    if (this.#inside) {
+      return Promise.reject(new Error(`a run makes one call at a time, so a ${this.#inside} cannot contain a step, a transaction or a wait`));
+    }
+    const result = this.#last.then(call);
+    this.#last = result.catch(() => undefined);
+    return result.then((value) => value); // A failure that the app ignores must not pass for handled.
+  }
+
+  async #within<T>(what: "step" | "transaction", f: () => T | Promise<T>): Promise<Buffer> {
+    this.#inside = what;
+    try {
+      return serialize(await f());
+    } finally {
+      this.#inside = undefined;
+    }
+  }
+
+  step<T>(name: string, f: (step: Step) => T | Promise<T>): Promise<T> {
+    return this.#inTurn(async () => {
+      const begun = await this.#call((frame) => frame.text("step").text(name));
+      if (begun[0] !== stepIsDue) {
+        return deserialize(begun.subarray(1)) as T;
+      }
+      const step = { idempotencyKey: begun.toString("utf8", 1), abortSignal: this.abortSignal };
+      const ending = await this.#within("step", () => f(step)).then(
+        (result) => (frame: Writer) => frame.text("step-done").bytes(result),
+        (thrown: unknown) => (frame: Writer) => frame.text("step-failed").text(describe(thrown).text),
+      );
+      return deserialize(await this.#call(ending)) as T;
+    });
+  }
+
+  transact<T>(name: string, f: (cell: Cell) => T | Promise<T>): Promise<T> {
+    return this.#inTurn(async () => {
+      try {
+        const transaction = (cell: Cell) => this.#within("transaction", () => f(cell));
+        return deserialize(await this.#call((frame) => frame.text("transact").text(name), transaction)) as T;
+      } finally {
+        this.#inside = undefined; // A try that was broken off may never end.
+      }
+    });
+  }
+
+  sleep(name: string, ms: number): Promise<void> {
+    return this.#inTurn(async () => {
+      const millis = millisOf("a sleep", ms);
+      await this.#call((frame) => frame.text("sleep").text(name).int(millis));
+    });
+  }
+
+  waitFor<T>(event: string, { timeout }: { readonly timeout?: number } = {}): Promise<T> {
+    return this.#inTurn(async () => {
+      const millis = timeout === undefined ? 0 : Math.max(millisOf("a timeout", timeout), 1);
+      return deserialize(await this.#call((frame) => frame.text("wait-for").text(event).int(millis))) as T;
+    });
+  }
+
+  async write(chunk: string): Promise<void> {
+    if (typeof chunk !== "string") {
+      throw new TypeError("a chunk must be a string, such as one from JSON.stringify");
+    }
+    if (this.#inside === "transaction") {
+      throw new Error("a transaction may run more than once, so it cannot write to its run's output");
+    }
+    const write = () => this.#call((frame) => frame.text("write").text(chunk));
+    if (this.#inside) {
+      this.abortSignal.throwIfAborted();
+      await write();
+    } else {
+      await this.#inTurn(write);
+    }
+  }
+}
+
+export async function runDurably(occasion: Occasion, frame: Reader): Promise<void> {
+  takeInterrupts();
+  await ownTurn(null);
+  const [name, id, input] = [frame.text(), frame.text(), deserialize(frame.bytes())];
+  const f = occasion.app.runs?.[name] as RunFunction<unknown>;
+  await DurableContext.lend(occasion, id, (run) => f.call(occasion.app.runs, run, input));
+}

@@ -100,9 +100,7 @@ func TestAgentsInAStockLoop(t *testing.T) {
 	c.Must(nodeNamed(c, do("GET", 0, "/state").Header.Get("Sluice-Node")).Kill(c.Context()))
 	awaitCalls(2, 2*agents)
 	close(model.released[2])
-	for i := range agents {
-		testcluster.Await(c, func() (string, error) { return c.Run("run", "list", "agents", fmt.Sprint(i)), nil }, func(listed string) bool { return strings.Contains(listed, "approval") })
-	}
+	testcluster.Await(c, func() (string, error) { return c.Run("run", "list", "agents", "--all"), nil }, func(listed string) bool { return strings.Count(listed, "approval") == agents })
 
 	tsapp.Edit(t, app, `run.transact("note"`, `run.transact("save"`)
 	const diverges = `run "agent" diverges at call 2: its journal has transact "note", and the code calls transact "save"`
@@ -114,8 +112,8 @@ func TestAgentsInAStockLoop(t *testing.T) {
 	c.Run("cell", "export", "agents", "0", exported)
 	c.Run("cell", "import", "agents", "copy", exported)
 	testcluster.Await(c, func() (string, error) { return c.Run("status", "agents"), nil }, func(status string) bool { return strings.Contains(status, "1 held after a restore") })
-	var cancelled struct{ Runs []struct{ ID, State string } }
-	if c.Must(json.Unmarshal([]byte(c.Run("run", "cancel", "agents", "copy", "--json")), &cancelled)); fmt.Sprint(cancelled.Runs) != "[{job cancelled}]" {
+	var cancelled struct{ Runs []struct{ Cell, ID, State string } }
+	if c.Must(json.Unmarshal([]byte(c.Run("run", "cancel", "agents", "--all", "--json")), &cancelled)); fmt.Sprint(cancelled.Runs) != "[{copy job cancelled}]" {
 		t.Errorf("the copy's runs are %v", cancelled.Runs)
 	}
 

@@ -112,7 +112,9 @@ func TestAgentsInAStockLoop(t *testing.T) {
 	c.Run("cell", "export", "agents", "0", exported)
 	c.Run("cell", "import", "agents", "copy", exported)
 	testcluster.Await(c, func() (string, error) { return c.Run("status", "agents"), nil }, func(status string) bool { return strings.Contains(status, "1 held after a restore") })
-	var cancelled struct{ Runs []struct{ Cell, ID, State string } }
+	var cancelled struct {
+		Runs []struct{ Cell, ID, State string }
+	}
 	if c.Must(json.Unmarshal([]byte(c.Run("run", "cancel", "agents", "--all", "--json")), &cancelled)); fmt.Sprint(cancelled.Runs) != "[{copy job cancelled}]" {
 		t.Errorf("the copy's runs are %v", cancelled.Runs)
 	}

@@ -99,6 +99,9 @@ func deployCommand(g *globals) *cobra.Command {
 	)
 	cmd := clientCommand(g, "deploy FLEET PROGRAM", "Make the next release from an executable, a Go package or a folder with a package.json", func(ctx context.Context, s session, args []string) error {
 		began := time.Now()
+		if err := wanted.Check(); err != nil {
+			return badInput("%w", err)
+		}
 		// A wrong name is found out before the build and the upload.
 		order, err := o.forProgram(ctx, s, args[0])
 		if isNotFound(err) {
@@ -144,6 +147,8 @@ func deployCommand(g *globals) *cobra.Command {
 	cmd.Flags().BoolVar(&dry, "dry-run", false, "only rehearse the program, and exit 1 if it would be judged bad or wait for a difference")
 	cmd.Flags().BoolVar(&wanted.Urgent, "urgent", false, "skip the stages, and only report differences; it is still rehearsed, watched at the canary and judged")
 	cmd.Flags().Var((*reportFlag)(&wanted.AcceptReport), "accept-report", "accept the differences that the report with this `id` showed, and no others")
+	cmd.Flags().StringVar(&wanted.Commit, "commit", "", "the `SHA` that the program was built from, for the history, events and notifications")
+	cmd.Flags().StringVar(&wanted.Link, "link", "", "the `URL` of a page about the release, such as its pull request")
 	key.add(cmd, "for the same commit")
 	files.addFlags(cmd)
 	ship.addFlags(cmd)

@@ -106,7 +106,7 @@ func showHistory(ctx context.Context, s session, args []string) error {
 	}
 	return show(s, d.History, func(w io.Writer) {
 		printTable(w, "RELEASE\tCREATED\tPROGRAM\tOUTCOME\tCAUSE\tBY", d.History, func(r admin.Release) []any {
-			return []any{r.Release, localTime(r.Created), r.Digest[:12], r.Outcome, r.Cause + textIf(r.Verdict != "", " ("+r.Verdict+")"), r.By}
+			return []any{r.Release, localTime(r.Created), r.Digest[:12], r.Outcome, r.Cause + r.Suffix() + textIf(r.Verdict != "", " ("+r.Verdict+")"), r.By}
 		})
 		printTraces(w, d.History)
 	})

@@ -37,7 +37,7 @@ func (r *runner) act(a action.Action) {
 	case a.Kind == action.Start:
 		r.start(a)
 	case a.Kind == action.Check:
-		r.check()
+		r.check(a.Checks)
 	case a.Kind == action.Condemn:
 		r.known.Condemn(a)
 		r.wake.Ring()

@@ -7,14 +7,8 @@ import (
 	"sluice.dev/sluice/internal/protocol/fleet"
 )
 
-// check asks the checks that the last plan has found due. The caller has the lock.
-func (r *runner) check() {
-	for _, a := range r.decision.Actions {
-		r.askChecks(a.Checks)
-	}
-}
-
-func (r *runner) askChecks(checks []fleet.Check) {
+// check asks some of rollout.checks once. The caller has the lock.
+func (r *runner) check(checks []fleet.Check) {
 	const longest = 300
 	t, o, mask := r.term, r.known, r.known.Mask
 	for _, check := range checks {

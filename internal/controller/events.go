@@ -198,7 +198,7 @@ func (j *journal) keep() {
 		}
 		current, err := record.Swap(j.ctx, t.store, j.key, *stored, events)
 		if errors.Is(err, record.ErrDamaged) {
-			current, err = j.replace(current, events)
+			current, err = replaceRecord(j.ctx, t, t.store, j.key, current, events)
 		} else if errors.Is(err, record.ErrConflict) {
 			j.urgent.Ring()
 		}
@@ -214,19 +214,6 @@ func (j *journal) keep() {
 			t.end(leader.ErrDeposed)
 		}
 	}
-}
-
-// replace writes over a record that is damaged or gone. Deleting it would be unconditional, and could land late.
-func (j *journal) replace(old record.Record[[]fleet.Event], events []fleet.Event) (record.Record[[]fleet.Event], error) {
-	listed, err := j.term.store.List(j.ctx, j.key, "")
-	if err != nil || !j.term.Valid() {
-		return old, cmp.Or(err, fleet.ErrNotLeader)
-	}
-	found := record.Record[[]fleet.Event]{Value: old.Value}
-	if len(listed) > 0 && listed[0].Key == j.key {
-		found.Revision, found.ETag = old.Revision+1, listed[0].ETag
-	}
-	return record.Swap(j.ctx, j.term.store, j.key, found, events)
 }
 
 // all returns earlier leaders' events, unless the store does not answer, followed by this one's.

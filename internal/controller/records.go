@@ -98,6 +98,7 @@ func (t *term) adopt(e *entry, next fleetRecord) {
 	}
 	e.revised.Ring()
 	r.events.follow(next.Value)
+	r.notifier.follow(next.Value)
 	r.wake.Ring()
 	if r != old {
 		t.spawn(r.run)
@@ -125,6 +126,7 @@ func (t *term) update(ctx context.Context, name string, change func(fleetRecord)
 			<-e.turn
 			return next, err
 		}
+		next = t.withNotices(old.Value, next)
 		outcome := make(chan error, 1)
 		t.spawn(func() {
 			current, err := record.Swap(t.ctx, t.store, fleet.Key(name), old, next)

@@ -14,7 +14,6 @@ import (
 	"sluice.dev/sluice/internal/base/clock"
 	"sluice.dev/sluice/internal/base/record"
 	"sluice.dev/sluice/internal/controller/autoscale"
-	"sluice.dev/sluice/internal/controller/chart"
 	"sluice.dev/sluice/internal/controller/diagnose"
 	"sluice.dev/sluice/internal/controller/observe"
 	"sluice.dev/sluice/internal/controller/plan"
@@ -32,13 +31,14 @@ type runner struct {
 	name, id string
 	policy   observe.Policy
 	// data is the fleet's own part of the store.
-	data   record.Store
-	logs   nodelog.Watcher
-	ctx    context.Context
-	stop   context.CancelFunc
-	wake   clock.Bell
-	events *journal
-	turns  turns
+	data     record.Store
+	logs     nodelog.Watcher
+	ctx      context.Context
+	stop     context.CancelFunc
+	wake     clock.Bell
+	events   *journal
+	notifier *notifier
+	turns    turns
 	// restorer has a lock of its own, which is taken after the runner's.
 	restorer *restorer.Restorer
 	// trying has a value while a rollback is being tried.
@@ -61,7 +61,7 @@ type runner struct {
 	sealer     sealer
 	samples    *sampleKeeper
 	strays     strays
-	chart      chart.Chart
+	chart      *chartKeeper
 	// relays has those that have been chosen for each group of nodes since the last pass. Choosing looks at every host.
 	relays map[uint64][]string
 	// tracer follows the rollout that is under way, or is nil.
@@ -86,7 +86,7 @@ func newRunner(t *term, name string, f fleet.Fleet) *runner {
 	r.ctx, r.stop = context.WithCancel(t.ctx)
 	r.events, r.known = newJournal(r.ctx, t, r.name, r.id), observe.New(f, r.policy, t.now())
 	r.sealer, r.known.Sealing = sealer{}, observe.Sealing{On: t.config.Seal != nil && !r.policy.Confined, Processes: map[string]observe.SealedProcess{}}
-	r.samples = newSampleKeeper(r)
+	r.samples, r.notifier, r.chart = newSampleKeeper(r), newNotifier(r), newChartKeeper()
 	r.diagnosis, r.restorer = diagnose.Of(r.known, 0), newRestorer(r)
 	return r
 }

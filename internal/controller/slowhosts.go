@@ -17,7 +17,7 @@ func (t *term) judgeHosts() {
 	var waits [slowhost.HarmRounds]routes.Waits
 	for round := 0; t.sleep(t.ctx, slowhost.Round, nil); round++ {
 		waits[round%len(waits)] = t.routes.TakeWaits()
-		t.extendCharts(waits[round%len(waits)])
+		t.extendCharts(t.routes.TakeExperiences())
 		fleets := t.hosts.sumWaits(waits[:])
 		readings, events := t.hosts.judgeRound(worstHarms(fleets), slowhost.Gains(fleets))
 		for _, e := range append(events, t.gateways.judgeRound(readings)...) {

@@ -58,6 +58,7 @@ func (x *exchange) WriteHeader(status int) {
 	x.status = status
 	if status >= http.StatusBadRequest && x.field(headerError) != "" && x.field(headerNode) == "" {
 		x.gateway.noteFailure(x)
+		x.noteRefusal()
 	}
 	x.ResponseWriter.WriteHeader(status)
 }

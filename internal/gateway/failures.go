@@ -31,7 +31,7 @@ type failure struct {
 
 // record is the failure's line. It names the cell only if that is given.
 func (f failure) record(fleet, cell string) slog.Record {
-	level, message := slog.LevelInfo, "the gateway refused a request" // The client is at fault.
+	level, message := slog.LevelInfo, logs.RefusedByGateway // The client is at fault.
 	if f.status >= http.StatusInternalServerError {
 		level, message = slog.LevelError, "the gateway failed a request"
 	}

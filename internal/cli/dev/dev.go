@@ -143,7 +143,7 @@ func (r *run) deploy(ctx context.Context) error {
 	}
 	defaults := fleet.DefaultSpec()
 	file.Name, file.Nodes, file.Rollout = r.Name, defaults.Nodes, defaults.Rollout
-	file.Rollout.Watch, file.Rollout.Rehearse = 0, 0
+	file.Rollout.Watch, file.Rollout.Rehearse, file.Notify = 0, 0, nil
 	if _, err := admin.Apply.Call(ctx, admin.NewClient(r.Cluster), admin.NewChange(file.Name, file).Under(fleet.Order{On: fleet.OnLive})); err != nil {
 		return err
 	}

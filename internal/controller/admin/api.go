@@ -152,6 +152,7 @@ type Program struct {
 	Cause  string `json:"cause"`
 	// AcceptReport is the ID of a fleet.Report whose differences the release need not wait for.
 	AcceptReport string `json:"acceptReport,omitempty"`
+	fleet.Provenance
 	fleet.Alongside
 	fleet.Options
 }
@@ -245,6 +246,7 @@ type Release struct {
 	// Watched marks a rollback that makes every stop, as a deploy does.
 	Watched bool `json:"watched,omitempty"`
 	fleet.Options
+	fleet.Provenance
 	Outcome Outcome `json:"outcome"`
 	Verdict string  `json:"verdict,omitempty"`
 	// Trace is kept for the latest rollouts only.

@@ -138,7 +138,7 @@ func (s *server) now() time.Time { return s.Controller.Time().At.UTC().Truncate(
 func clip(cause string) string { return fmt.Sprintf("%.*s", maxCauseRunes, cause) }
 
 func (s *server) deploy(ctx context.Context, c Change[Program]) (Receipt, error) {
-	if err := s.needProgram(ctx, c.With.Digest); err != nil {
+	if err := cmp.Or(c.With.Check(), s.needProgram(ctx, c.With.Digest)); err != nil {
 		return Receipt{}, err
 	}
 	hosts, err := s.usableHosts()
@@ -162,7 +162,7 @@ func (s *server) deploy(ctx context.Context, c Change[Program]) (Receipt, error)
 		}
 		return c.Release(f, func(f fleet.Fleet) (fleet.Fleet, error) {
 			f, err := f.With(c.With.Alongside, s.vault)
-			return f.Deploy(c.With.Digest, clip(c.With.Cause), c.With.Options, s.now()).UploadedIn(c.Upload), err
+			return f.Deploy(c.With.Digest, clip(c.With.Cause), c.With.Options, s.now()).UploadedIn(c.Upload).From(c.With.Provenance), err
 		})
 	})
 }

@@ -54,6 +54,10 @@ func TestADifferenceIsReviewedAndAcceptedOnTheDashboard(t *testing.T) {
 	b.AwaitText("#question", "release 2")
 	w.differ("GET /next")
 	b.AwaitText("#differences", "GET /next")
+	for _, text := range []string{"GET /<b>cart</b>", "body: the answer's body", "type: it has another type", "2 more differences"} {
+		b.AwaitText("#confirm #evidence", text)
+	}
+	w.lookAt(b, "accept")
 	b.Click("#yes")
 	b.AwaitText("#notice", "Could not accept the differences of release 2")
 	if !w.fleet("notes").AwaitsAcceptance() {

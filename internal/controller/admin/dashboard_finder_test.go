@@ -49,9 +49,9 @@ func (w *world) withTroubledCell(laterLines ...string) {
 	traffic := chart.Traffic{Since: now.Unix() - 1000, Until: now.Unix() + 199, StepSeconds: 10}
 	for step := int64(-100); step < 20; step++ {
 		began, moved := now.Unix()+10*step, uint64(max(step, 0))*40
-		traffic.Points = append(traffic.Points, chart.Point{Began: began, Release: 1, Requests: 1000 - moved, P50: 4 * time.Millisecond, P99: 16 * time.Millisecond})
+		traffic.Points = append(traffic.Points, chart.Point{Began: began, Release: 1, Figures: chart.Figures{Requests: 1000 - moved, P50: 4 * time.Millisecond, P99: 16 * time.Millisecond}})
 		if moved > 0 {
-			traffic.Points = append(traffic.Points, chart.Point{Began: began, Release: 2, Requests: moved, Errors: uint64(step / 18), P50: 4 * time.Millisecond, P99: 64 * time.Millisecond})
+			traffic.Points = append(traffic.Points, chart.Point{Began: began, Release: 2, Figures: chart.Figures{Requests: moved, Errors: uint64(step / 18), P50: 4 * time.Millisecond, P99: 64 * time.Millisecond}})
 		}
 	}
 	w.edit(func() {
@@ -85,7 +85,7 @@ func TestTheDashboardTellsWhatHappenedToOneUser(t *testing.T) {
 		b.Evaluate(`document.getElementById("find").reset()`)
 		findCell(b, troubledCell)
 		b.AwaitText("#found", "3 lines, newest first, with 2 errors")
-		b.AwaitText("#found .place", strconv.Quote(troubledCell)+" is served by notes-2-a on h1, with release 2. That host is slow (disk).")
+		b.AwaitText("#found .place", strconv.Quote(troubledCell)+" go to notes-2-a on h1, with release 2. That host is slow (disk).")
 		b.AwaitText("#found pre", "main.go:42")
 		b.AwaitText("#found", "The gateway g1 was not searched")
 		b.Await(`!document.getElementById("injected") && innerWidth === %d && document.documentElement.scrollWidth <= innerWidth`, screen.Width)
@@ -110,7 +110,7 @@ func TestAViewerFindsACellsNodeButNotItsLogs(t *testing.T) {
 	b := w.openDashboard()
 	b.AwaitText("#traffic .legend", "release 2")
 	findCell(b, troubledCell)
-	b.AwaitText("#found .place", "is served by notes-2-a")
+	b.AwaitText("#found .place", "go to notes-2-a")
 	b.AwaitText("#found", "the role deployer")
 	b.Await(`!document.querySelector("#found :is(li, button)")`)
 }
@@ -149,9 +149,39 @@ func TestNoCellsNameLooksLikeAnothers(t *testing.T) {
 	b := w.openDashboard()
 	for name, shown := range map[string]string{"\u202eecila": `"\u{202e}ecila"`, "alice ": `"alice "`, "ali\u200bce": `"ali\u{200b}ce"`, "bob": "bob"} {
 		findCell(b, name)
-		b.AwaitText("#found .place", shown+" is served by")
+		b.AwaitText("#found .place", shown+" go to")
 		b.AwaitText("#found .lines", "cell="+shown)
 		b.Await(`!document.body.innerText.includes("\u202e")`)
 	}
 	b.AwaitText("#events", `cell "a  b"`)
+}
+
+func TestOnlyErrorsShowsRefusalsOfTheCellInTheBox(t *testing.T) {
+	w := newWorld(t)
+	w.withTroubledCell(`level=INFO msg="a request was refused" cell=bob status=422`, `level=INFO msg="the gateway refused a request" cell=bob status=413`)
+	b := w.openDashboard()
+	findCell(b, troubledCell)
+	b.AwaitText("#found", "3 lines")
+	b.Evaluate(`document.getElementById("find-cell").value = "bob"`)
+	b.Click("#errors-only")
+	b.AwaitText("#found .place", "Requests for bob go to")
+	b.AwaitText("#found .place", "does not show that the cell exists")
+	b.AwaitText("#found", "2 lines, newest first, with 2 errors")
+	b.AwaitText("#found .lines", "status=413")
+}
+
+func TestFindFollowsACellFromItsDeadNode(t *testing.T) {
+	w := newWorld(t)
+	w.withTroubledCell()
+	b := w.openDashboard()
+	findCell(b, "bob")
+	b.AwaitText("#found .place", "go to notes-2-a")
+	w.edit(func() {
+		w.nodes = []fleet.NodeStatus{{Name: "notes-2-a", Host: "h1", Release: 2, State: fleet.NodeLost}, {Name: "notes-2-b", State: fleet.NodeServing}}
+	})
+	b.AwaitText("#found .place", "That node is lost.")
+	w.edit(func() {
+		w.nodes, w.holders = w.nodes[1:], map[keyspace.Range]lease.Node{keyspace.Root: {Name: "notes-2-b"}}
+	})
+	b.AwaitText("#found .place", "go to notes-2-b")
 }

@@ -29,7 +29,7 @@ func TestTheDashboardLeavesALeaderThatIsDeadOrFrozen(t *testing.T) {
 
 			// The standby still names the old leader, and the page must not go back there.
 			b.Await("location.host === %q", w.addrs[1])
-			b.AwaitText("#notice", "Try "+w.addrs[0])
+			b.AwaitText("#notice", "The leader at "+w.addrs[0]+" does not answer")
 			w.epoch.Add(1)
 			b.AwaitText("h1", "notes")
 			b.Await(`!document.querySelector(".stale") && !location.href.includes("token")`)

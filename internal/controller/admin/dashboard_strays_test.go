@@ -84,9 +84,26 @@ func TestAPageThatHasLeftADeadLeaderStillTakesAPause(t *testing.T) {
 	b := w.openDashboard()
 	w.handle(func(http.ResponseWriter, *http.Request, http.Handler) { panic(http.ErrAbortHandler) })
 	b.Await("location.host === %q", w.addrs[1])
-	b.AwaitText("#notice", "Try "+w.addrs[0])
+	b.AwaitText("#notice", "The leader at "+w.addrs[0]+" does not answer")
 	b.Click("#pause")
 	b.AwaitText("#notice", "not known yet")
+	w.epoch.Add(1)
+	b.AwaitText("#notice", "Paused notes")
+	if !w.fleet("notes").Paused {
+		t.Error("the fleet is not paused")
+	}
+}
+
+func TestNothingLeadsFromAStandbyToALeaderWhosePortRefusesConnections(t *testing.T) {
+	w := newWorld(t)
+	w.deploy(fleet.Options{})
+	b := w.openDashboard()
+	w.servers[0].Close()
+	b.Await("location.host === %q", w.addrs[1])
+	b.AwaitText("#notice", "The leader at "+w.addrs[0]+" does not answer")
+	b.Click("#pause")
+	b.AwaitText("#notice", "not known yet")
+	b.Await(`!document.querySelector("#notice :is(a, button)")`)
 	w.epoch.Add(1)
 	b.AwaitText("#notice", "Paused notes")
 	if !w.fleet("notes").Paused {

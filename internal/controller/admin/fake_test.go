@@ -32,6 +32,7 @@ type world struct {
 	config  cluster.Config
 	bucket  *bucket.Memory
 	addrs   []string
+	servers []*httptest.Server
 	client  *Client
 	program string
 	// epoch picks the leader: the server with index epoch%2.
@@ -86,7 +87,7 @@ func newWorld(t *testing.T) *world {
 			}
 		}))
 		t.Cleanup(server.Close)
-		w.addrs = append(w.addrs, server.Listener.Addr().String())
+		w.addrs, w.servers = append(w.addrs, server.Listener.Addr().String()), append(w.servers, server)
 	}
 	w.client = w.clientWith(w.config.Credentials(cluster.Admin).Token)
 	_, err := w.bucket.Put(t.Context(), cluster.ProgramKey(w.program), []byte("compressed"), bucket.Condition{})

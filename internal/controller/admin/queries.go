@@ -33,8 +33,11 @@ func (s *server) mountQueries() {
 		}
 		return events, err
 	})
-	serve(s, Describe, view.orPreviewToken(ownPreview), func(_ context.Context, r Ref) (Description, error) {
+	serve(s, Describe, view.orPreviewToken(ownPreview), func(ctx context.Context, r Ref) (Description, error) {
 		f, err := s.Controller.Fleet(r.Fleet)
+		if !callerOf(ctx).Role.includes(Deployer) {
+			f.Spec = f.Spec.WithoutReceiversPaths()
+		}
 		return describe(f), err
 	})
 	serve(s, Fleets, view.ofAnyFleet(), func(ctx context.Context, _ None) ([]Summary, error) {
@@ -106,7 +109,7 @@ func describe(f fleet.Fleet) Description {
 	for _, r := range f.Releases {
 		line := Release{
 			Release: r.Number, Digest: r.Digest, Created: r.Created, Cause: r.Cause, RollbackTo: r.RollbackTo, Options: r.Options,
-			By: r.By, Watched: r.Watched, Verdict: f.Verdict(r),
+			By: r.By, Provenance: r.Provenance, Watched: r.Watched, Verdict: f.Verdict(r),
 		}
 		switch {
 		case line.Verdict != "":

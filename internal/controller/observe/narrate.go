@@ -11,20 +11,29 @@ import (
 	"sluice.dev/sluice/internal/protocol/fleet"
 )
 
-// narrate tells what happened between two revisions of a record.
-func narrate(before, after fleet.Fleet) []fleet.Event {
+// Narrate tells what happened between two revisions of a record.
+func Narrate(before, after fleet.Fleet) []fleet.Event {
 	var events []fleet.Event
 	newest, was, is := after.Newest(), before.Progress, after.Progress
-	tell := func(happened bool, kind, format string, args ...any) {
+	tellOf := func(release int, happened bool, kind, format string, args ...any) {
 		if happened {
-			events = append(events, fleet.Event{Kind: kind, Release: newest.Number, Message: fmt.Sprintf(format, args...)})
+			events = append(events, fleet.Event{Kind: kind, Release: release, Message: fmt.Sprintf(format, args...)})
 		}
+	}
+	tell := func(happened bool, kind, format string, args ...any) {
+		tellOf(newest.Number, happened, kind, format, args...)
 	}
 	if was.Rollout.Release != is.Rollout.Release {
 		was.Rollout = fleet.Rollout{}
 	}
 	rollout := is.Rollout
-	tell(newest.Number != before.Newest().Number, "release", "release %d: %s", newest.Number, newest.Cause)
+	for _, r := range after.Releases {
+		if r.Number > before.Newest().Number {
+			message := fmt.Sprintf("release %d: %s%s", r.Number, r.Cause, r.Suffix())
+			events = append(events, fleet.Event{Kind: "release", Release: r.Number, Message: message, Provenance: r.Provenance})
+		}
+	}
+	tellOf(rollout.Release, !reflect.DeepEqual(rollout.Held, was.Rollout.Held), "held", "release %d is held: %s", rollout.Release, rollout.Held.Reason)
 	tell(after.Paused && !before.Paused, "pause", "an operator paused the rollout")
 	tell(!after.Paused && before.Paused, "resume", "the rollout is no longer paused")
 	sameStops := slices.Equal(after.Spec.Rollout.Stages, before.Spec.Rollout.Stages) // Otherwise they have been counted again.
@@ -44,10 +53,10 @@ func narrate(before, after fleet.Fleet) []fleet.Event {
 		case s.Release == newest.Number:
 			tell(true, "verdict", "release %d is bad: %s", s.Release, s.Verdict)
 		default: // The verdict on the newest release may tell of it.
-			tell(judged.Digest != newest.Digest || is.Verdict(newest.Number) == "", "verdict", "release %d, which is being replaced, is bad: %s", s.Release, s.Verdict)
+			tellOf(s.Release, judged.Digest != newest.Digest || is.Verdict(newest.Number) == "", "verdict", "release %d, which is being replaced, is bad: %s", s.Release, s.Verdict)
 		}
 	}
-	tell(!rollout.Ended.IsZero() && was.Rollout.Ended.IsZero(), "complete",
+	tellOf(rollout.Release, !rollout.Ended.IsZero() && was.Rollout.Ended.IsZero(), "complete",
 		"release %d is on every cell, after %d steps in %s", rollout.Release, rollout.Steps, rollout.Ended.Sub(rollout.Began).Round(time.Millisecond))
 	tell(is.Asleep && !was.Asleep, "sleep", "asleep until its next request")
 	tell(!is.Asleep && was.Asleep, "wake", "waking")

@@ -207,7 +207,7 @@ func (o *Fleet) Awake() bool { return !o.Record.Deleted && !o.Record.Progress.As
 func (o *Fleet) Recorded(after fleet.Fleet) {
 	after.Progress = o.ahead.over(after.Progress)
 	before, was, is := o.Record, o.Record.Progress, after.Progress
-	o.Record, o.news.Events = after, append(o.news.Events, narrate(before, after)...)
+	o.Record, o.news.Events = after, append(o.news.Events, Narrate(before, after)...)
 	o.followTrial()
 	if after.Newest().Number != before.Newest().Number {
 		o.Deployed = o.Now

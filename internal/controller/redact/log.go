@@ -11,7 +11,7 @@ func Log(to *slog.Logger) *slog.Logger { return slog.New(handler{to.Handler()}) 
 type handler struct{ slog.Handler }
 
 func (h handler) Handle(ctx context.Context, r slog.Record) error {
-	r.Message = without(r.Message, "(see the events)", func(string) bool { return true })
+	r.Message = NamelessText(r.Message)
 	return h.Handler.Handle(ctx, r)
 }
 

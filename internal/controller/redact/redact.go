@@ -119,6 +119,11 @@ func (n *Names) Fleet(f fleet.Fleet) fleet.Fleet { return fleetWithout(f, n.has)
 // Nameless is Names.Fleet as if every cell had been purged.
 func Nameless(f fleet.Fleet) fleet.Fleet { return fleetWithout(f, func(string) bool { return true }) }
 
+// NamelessText is a text without the name of any cell, or what one has logged.
+func NamelessText(text string) string {
+	return without(text, "(see the events)", func(string) bool { return true })
+}
+
 func fleetWithout(f fleet.Fleet, hides func(name string) bool) fleet.Fleet {
 	f.Progress = f.Progress.EditVerdicts(func(s fleet.State) string { return without(s.Verdict, purged, hides) })
 	if f.Migration != nil {

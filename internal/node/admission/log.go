@@ -27,7 +27,7 @@ func (s *Server) logIfFailed(r *link.Request, response *link.Response) {
 			return
 		}
 		s.Counts.UsersInvalid.Add(1)
-		level, message = slog.LevelInfo, "a request was refused"
+		level, message = slog.LevelInfo, logs.RefusedByNode
 	}
 	_, target := request.SplitURI(r.URI)
 	path, _, _ := strings.Cut(target, "?")

@@ -12,7 +12,7 @@ func TestAReusedKeyIsChartedAndIsNoFaultOfTheRelease(t *testing.T) {
 	w.Expect(Keyed(w.Request("a", "/"), "k"), "200 ")
 	w.Expect(Keyed(w.Request("a", "/?other"), "k"), "422 ")
 	report := w.SelfReport()
-	if got := report.Charted(); got != (evidence.Share{Hits: 1, Of: 2}) || report.Unserved().Hits+report.Traffic.Errors > 0 {
+	if got := report.Traffic.Answered(); got != (evidence.Share{Hits: 1, Of: 2}) || report.Unserved().Hits+report.Traffic.Errors > 0 {
 		t.Errorf("it charts %+v of %+v", got, report.Traffic)
 	}
 }

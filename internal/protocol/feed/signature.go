@@ -26,7 +26,12 @@ const (
 
 // Sign adds a signature of the body to a header.
 func Sign(h http.Header, secret string, body []byte, now time.Time) {
-	h.Set(idHeader, rand.Text())
+	SignAs(h, rand.Text(), secret, body, now)
+}
+
+// SignAs is Sign for a message that has an id of its own, by which a receiver knows a repeat.
+func SignAs(h http.Header, id, secret string, body []byte, now time.Time) {
+	h.Set(idHeader, id)
 	h.Set(timestampHeader, strconv.FormatInt(now.Unix(), 10))
 	h.Set(signatureHeader, signature(h, secret, body))
 }

@@ -54,6 +54,7 @@ func (f File) problem() (key, problem string) {
 		{"nodes.max", f.Nodes.Max >= f.Nodes.Min, fmt.Sprintf("want at least nodes.min, which is %d", f.Nodes.Min)},
 		{"nodes.max", f.Nodes.Max <= MaxNodes, fmt.Sprintf("want at most %d", MaxNodes)},
 		{"domains", len(f.Domains) <= maxDomains, fmt.Sprintf("want at most %d", maxDomains)},
+		{"notify", len(f.Notify) <= maxReceivers, fmt.Sprintf("want at most %d", maxReceivers)},
 		{"history", f.History >= 0 && f.History <= maxHistory, "want 0s to 366d"},
 		{"rollout.compare", rollout.Compare == HoldOnDifference || rollout.Compare == ReportOnDifference, `want "report", or none to hold`},
 		{"rollout.keepSamples", rollout.KeepSamples.For >= 0 && rollout.KeepSamples.For <= maxHistory, "want 0s to 366d"},
@@ -99,6 +100,10 @@ func (f File) problem() (key, problem string) {
 	for i, check := range rollout.Checks {
 		key, want := check.problem(rollout.Checks[:min(i, maxChecks)])
 		rules = append(rules, rule{fmt.Sprintf("rollout.checks[%d]%s", i, key), want == "", want})
+	}
+	for i, receiver := range f.Notify {
+		key, want := receiver.problem(f.Notify[:min(i, maxReceivers)])
+		rules = append(rules, rule{fmt.Sprintf("notify[%d]%s", i, key), want == "", want})
 	}
 	for i, domain := range f.Domains[:min(len(f.Domains), maxDomains)] {
 		want := domainProblem(domain, f.Domains[:i])

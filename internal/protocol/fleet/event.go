@@ -21,6 +21,8 @@ type Event struct {
 	// By names who asked, and Call is the same in each attempt at that.
 	By   string `json:"by,omitempty"`
 	Call string `json:"call,omitempty"`
+	// Provenance is the release's, in the event that tells of its start.
+	Provenance
 	// Cell is kept out of Message, which is logged.
 	Cell string `json:"cell,omitempty"`
 	// CellHash stands for the cell of a purge, as in the audit trail.

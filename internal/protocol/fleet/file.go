@@ -197,6 +197,8 @@ func setScalar(into reflect.Value, text string) (err error) {
 		*p, err = parseKeepSamples(trimmed)
 	case *Check:
 		p.URL = text
+	case *Receiver:
+		p.URL = text
 	case *Bound:
 		*p, err = parseBound(trimmed)
 	case *Pace:

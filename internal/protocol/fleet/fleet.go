@@ -84,7 +84,8 @@ type Fleet struct {
 	// Migration is the latest job that has migrated idle cells.
 	Migration *MigrationJob `json:"migration,omitempty"`
 	// Spent has the marks of the latest requests to earlier previews of this name. It stays in the record when there is no preview.
-	Spent []string `json:"spent,omitempty"`
+	Spent   []string `json:"spent,omitempty"`
+	Notices Notices  `json:"notices,omitzero"`
 	// Receipts remembers the latest requests, so that a repeated one changes nothing.
 	Receipts []Receipt `json:"receipts,omitempty"`
 	Progress Progress  `json:"progress,omitzero"`
@@ -127,6 +128,7 @@ type Release struct {
 	By string `json:"by,omitempty"`
 	// Person is the Actor's.
 	Person string `json:"person,omitempty"`
+	Provenance
 	// Upload is how long its program took to build and send, as its client said. Only its Trace uses it.
 	Upload time.Duration `json:"upload,omitempty"`
 	// RollbackTo is the release whose program and settings this one brings back, or zero.
@@ -233,6 +235,7 @@ const keptReleases = 25
 func (f Fleet) add(release Release, now time.Time) Fleet {
 	previous := f.Newest().Number
 	release.Number, release.Config, release.Created = previous+1, f.Config, now
+	release.Provenance = f.provenanceFor(release)
 	if f.Paused {
 		f.PausedAt = cmp.Or(f.PausedAt, previous)
 	}

@@ -65,6 +65,7 @@ type Rollout struct {
 	// Watched is how long it has stood at its stop, as of the last save. Doubts has the checks that have failed lately.
 	Watched Watched      `json:"watched,omitzero"`
 	Doubts  []CheckDoubt `json:"checkDoubts,omitempty"`
+	Held    Held         `json:"held,omitzero"`
 	// Sampled says that requests have been rehearsed.
 	Sampled bool `json:"sampled,omitempty"`
 	// Comparison is set once the release has been compared with the one that it replaces.

@@ -26,6 +26,8 @@ type Spec struct {
 	// Domains are the fleet's host names, besides the one under the cluster's domain. A preview has none.
 	Domains []string `json:"domains,omitempty" yaml:"domains"`
 	Feed    Feed     `json:"feed,omitzero" yaml:"feed"`
+	// Notify has those who are told of its rollouts. A preview has none.
+	Notify []Receiver `json:"notify,omitempty" yaml:"notify"`
 	// History is how far back a cell can be restored.
 	History time.Duration `json:"history" yaml:"history"`
 	// NoWarmCopies saves the disk that those take. A node that is replaced on another host then reads its cells from the store.

@@ -17,7 +17,7 @@ type Filter struct {
 	// Request is a request's ID, the ID of its trace, or its X-Request-Id.
 	Request string    `json:"request,omitempty"`
 	Since   time.Time `json:"since,omitzero"`
-	// Errors picks only lines of the level ERROR or above.
+	// Errors picks only lines of the level ERROR or above, and those of requests that Sluice refused.
 	Errors bool `json:"errors,omitempty"`
 }
 
@@ -26,14 +26,21 @@ func (f Filter) Matches(text string) bool {
 	if f.Cell == "" && f.Request == "" && !f.Errors {
 		return true
 	}
-	if !mayHave(text, f.Cell) || !mayHave(text, f.Request) || f.Errors && !strings.Contains(strings.ToUpper(text), "ERROR") {
+	if !mayHave(text, f.Cell) || !mayHave(text, f.Request) || f.Errors && !strings.Contains(strings.ToUpper(text), "ERROR") && !strings.Contains(text, "refused") {
 		return false
 	}
 	line := Parse(text)
 	has := func(value string, keys ...string) bool {
 		return value == "" || slices.ContainsFunc(line.Fields, func(a slog.Attr) bool { return slices.Contains(keys, a.Key) && a.Value.String() == value })
 	}
-	return has(f.Cell, CellKey) && has(f.Request, RequestKey, TraceKey, AliasKey) && (!f.Errors || line.Level >= slog.LevelError)
+	return has(f.Cell, CellKey) && has(f.Request, RequestKey, TraceKey, AliasKey) && (!f.Errors || line.isFailure())
+}
+
+// The messages for a request that a node or a gateway has refused with a 4xx. Its client is at fault, so their level is INFO.
+const RefusedByNode, RefusedByGateway = "a request was refused", "the gateway refused a request"
+
+func (l Line) isFailure() bool {
+	return l.Level >= slog.LevelError || l.Message == RefusedByNode || l.Message == RefusedByGateway
 }
 
 // mayHave spares most lines their parsing. It looks for the beginning of a value, up to the first character that a format may escape.
@@ -58,6 +65,8 @@ type Entry struct {
 	Level   string            `json:"level,omitempty"`
 	Message string            `json:"message,omitempty"`
 	Fields  map[string]string `json:"fields,omitempty"`
+	// Failure says that Filter.Errors picks the line.
+	Failure bool `json:"failure,omitempty"`
 }
 
 // Explain hides the secrets in the entry's line, and takes it apart.
@@ -67,7 +76,7 @@ func (e *Entry) Explain(mask *evidence.Masker) {
 	if e.Message = line.Message; line.Time.IsZero() {
 		return
 	}
-	e.Level, e.Fields = line.Level.String(), map[string]string{}
+	e.Level, e.Fields, e.Failure = line.Level.String(), map[string]string{}, line.isFailure()
 	for _, field := range slices.Backward(line.Fields) {
 		e.Fields[field.Key] = field.Value.String()
 	}

@@ -35,8 +35,9 @@ type Publisher struct {
 	history      []change      // The last entry made version.
 	changed      chan struct{} // Closed at the next change. Nil while nobody waits.
 
-	followers followers
-	waits     waitBook
+	followers   followers
+	waits       waitBook
+	experiences experienceBook
 }
 
 type published struct {
@@ -163,6 +164,7 @@ func (p *Publisher) Mount(mux *http.ServeMux, wake func(ctx context.Context, fle
 	rpc.HandleCommand(mux, wakePath, wake)
 	rpc.HandleCommand(mux, greetedPath, p.followers.greeted)
 	rpc.HandleCommand(mux, waitsPath, p.hearWaits)
+	rpc.HandleCommand(mux, experiencesPath, p.hearExperiences)
 }
 
 func (p *Publisher) watch(ctx context.Context, order watchOrder) (Delta, error) {

@@ -57,6 +57,7 @@ type Table struct {
 	prober                prober
 	greeter               greeter
 	waits                 waitBook
+	experiences           experienceBook
 
 	mu      sync.RWMutex
 	views   map[string]*View

@@ -56,6 +56,9 @@ func (t *Table) tellWaits(ctx context.Context) {
 		if waits := t.waits.take(); len(waits) > 0 {
 			t.tellLeader(waitsPath, waits)
 		}
+		if experiences := t.experiences.take(); len(experiences) > 0 {
+			t.tellLeader(experiencesPath, experiences)
+		}
 	}
 }
 

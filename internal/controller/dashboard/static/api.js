@@ -30,12 +30,12 @@ export const isRefusal = (error) => error.status >= 400 && error.status < 500 &&
 
 export const reasonOf = (error) => (error.status ? error.message : "the controller does not answer");
 
-const pageAt = (address) => `${location.protocol}//${address}${location.pathname}`;
+export const pageAt = (address) => `${location.protocol}//${address}${location.pathname}`;
 
 // destination is the controller that the page is leaving for, if any.
 let destination;
 
-export function moveTo(address) {
+function moveTo(address) {
   destination = address;
   location.replace(`${pageAt(address)}#${onwardFragment()}`);
 }
@@ -43,14 +43,19 @@ export function moveTo(address) {
 // moveAgain begins a move that is under way anew, so that it takes the latest orders.
 export const moveAgain = () => destination && moveTo(destination);
 
+const probe = (address) => fetch(pageAt(address), { mode: "no-cors", cache: "no-store", signal: AbortSignal.timeout(patience()) }).then(() => address);
+
+// moveIfUp never leaves for a controller that does not answer: the browser's error page would end the link and any open order.
+export const moveIfUp = (address) => probe(address).then(moveTo, () => {});
+
 // followLeader leaves for another controller only if this one is silent: one that answers will lead, or pass calls to the next leader.
-// It returns those that the operator may try. One that seems silent may be up: a browser calls no server whose certificate its user has yet to accept.
+// It returns the others that the operator may want, and whether each is up.
 export async function followLeader() {
   const belief = await call("leader", {}, patience()).catch(() => null);
   if (belief?.leading || belief?.forwards) return [];
   const known = belief ? [belief.leader.adminAddr] : link().get("controllers")?.split(",") ?? [];
   const others = known.filter((address) => address && address !== location.host);
-  if (belief) return others;
-  const probe = (address) => fetch(pageAt(address), { mode: "no-cors", cache: "no-store", signal: AbortSignal.timeout(patience()) }).then(() => address);
-  return Promise.any(others.map(probe)).then((address) => (moveTo(address), []), () => others);
+  const up = await Promise.any(others.map(probe)).catch(() => null);
+  if (up && !belief) moveTo(up);
+  return up && !belief ? [] : others.map((address) => ({ address, up: address === up, leads: !!belief }));
 }

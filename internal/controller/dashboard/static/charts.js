@@ -39,12 +39,21 @@ function stacked(points, valueOf) {
   });
 }
 
-function plot(title, unit, bars, { from, to }, history) {
+const linear = (bars, most) => ({ bottom: 0, top: roundUp(most), place: (value) => value / roundUp(most) });
+
+// logarithmic gives each tenfold rise the same height, so that one spike flattens nothing.
+function logarithmic(bars, most) {
+  const top = roundUp(most);
+  const bottom = 10 ** Math.floor(Math.log10(Math.min(top / 2, ...bars.map((bar) => bar.low || bar.high))));
+  return { bottom, top, note: ", logarithmic", place: (value) => Math.log(Math.max(value, bottom) / bottom) / Math.log(top / bottom) };
+}
+
+function plot(title, unit, bars, { from, to }, history, scale = linear) {
   const drawn = bars.filter((bar) => bar.high > 0 && bar.high >= bar.low);
   const most = Math.max(0, ...drawn.map((bar) => bar.high));
-  const top = roundUp(most);
+  const { bottom, top, note = "", place } = scale(drawn, most);
   const x = (second) => (width * Math.max(second - from, 0) / (to - from)).toFixed(1);
-  const y = (value) => height * (1 - value / top);
+  const y = (value) => height * (1 - place(value));
   // The least height keeps one error among thousands in sight.
   const box = (bar) => `M${x(bar.from)} ${y(bar.low).toFixed(1)}V${Math.min(y(bar.high), y(bar.low) - 1.5).toFixed(1)}H${x(bar.to)}V${y(bar.low).toFixed(1)}Z`;
   const series = [...Map.groupBy(drawn, (bar) => bar.release)].map(([release, own]) =>
@@ -56,7 +65,7 @@ function plot(title, unit, bars, { from, to }, history) {
   });
   const picture = { viewBox: `0 0 ${width} ${height}`, preserveAspectRatio: "none", role: "img", "aria-label": `${title}: at most ${count(most)} ${unit}` };
   return h("figure", null,
-    h("figcaption", null, h("b", null, title), h("small", null, `0 to ${count(top)} ${unit}`)),
+    h("figcaption", null, h("b", null, title), h("small", null, `${count(bottom)} to ${count(top)} ${unit}${note}`)),
     h("div.plot", null, svg("svg", picture, series), marks),
     h("div.axis", null, h("small", null, clock(1000 * from)), h("small", null, clock(1000 * to))));
 }
@@ -70,8 +79,8 @@ export function charts(traffic, seconds, history) {
   return h("div", null,
     h("div.charts", null,
       plot("Requests", "a second", stacked(points.filter((p) => p.requests), (p) => p.requests / (p.to - p.from)), shown, history),
-      plot("Failed or refused by nodes", `in ${traffic.stepSeconds} s`, stacked(points.filter((p) => p.errors), (p) => p.errors), shown, history),
-      plot("Waits, from p50 to p99", "ms", points.map((p) => ({ ...p, low: p.p50 / 1e6, high: p.p99 / 1e6 })), shown, history)),
+      plot("Failed or refused", `in ${traffic.stepSeconds} s`, stacked(points.filter((p) => p.errors), (p) => p.errors), shown, history),
+      plot("Waits, from p50 to p99", "ms", points.map((p) => ({ ...p, low: p.p50 / 1e6, high: p.p99 / 1e6 })), shown, history, logarithmic)),
     h("p.legend", null, legend, h("span", null, "A dashed line marks where a release began."),
-      traffic.since > shown.to - seconds && h("span", null, `This leader has counted since ${clock(1000 * traffic.since)}.`)));
+      traffic.since > shown.to - seconds && h("span", null, `Traffic has been counted since ${clock(1000 * traffic.since)}.`)));
 }

@@ -58,3 +58,10 @@ export function colourOf(release, history) {
   const bad = history.some((r) => r.release === release && r.outcome === "Bad");
   return bad ? "bad" : `hue${release % 4}`;
 }
+
+// provenance shows a release's commit, and its link if a browser may follow that.
+export function provenance({ commit, link }) {
+  const text = commit ? h("code", { title: commit }, /^[0-9a-f]{13,}$/.test(commit) ? commit.slice(0, 12) : commit) : "link";
+  if (/^https?:\/\//i.test(link ?? "")) return h("a.address", { href: link, title: link, rel: "noreferrer", target: "_blank", "data-key": link }, text);
+  return !!commit && h("small", null, text);
+}

@@ -9,12 +9,30 @@ const shownLines = 200;
 // attempt returns a call's answer, or why there is none.
 const attempt = (path, body) => call(path, body, searchMillis).catch((error) => ({ failure: reasonOf(error) }));
 
-export async function find({ name: fleet, id }, { cell, request }, errors) {
+export async function find(page, { cell, request }, errors) {
+  const { name: fleet, id } = page;
   const logs = onlyLooks() ? null : await attempt("logs/search", { fleet, id, cell, request, errors, lines: shownLines });
   // A request's first line names its own cell, and later ones may name the cells that it sent mail to.
   cell ||= request ? logs?.entries?.find((e) => e.fields?.cell)?.fields.cell : "";
-  return { cell, request, logs, holder: cell ? await attempt("cells/locate", { fleet, id, cell }) : null };
+  const found = { cell, request, logs };
+  if (cell) await locate(page, found);
+  return found;
 }
+
+// standing changes whenever a cell may have left a node, or a cell that had none may have got one.
+function standing({ nodeList }, name) {
+  const nodes = nodeList.filter((node) => (name ? node.name === name : node.state === "Serving"));
+  return JSON.stringify(nodes.map((node) => [node.name, node.state, node.release, node.ranges]));
+}
+
+// locate sets the holder of a cell that was found.
+export async function locate({ name: fleet, id, status }, found) {
+  found.standing = null;
+  found.holder = await attempt("cells/locate", { fleet, id, cell: found.cell });
+  found.standing = standing(status, found.holder.name);
+}
+
+export const isOutdated = (found, status) => !!found.standing && found.standing !== standing(status, found.holder.name);
 
 // inspect counts the cell's rows, which may take long, so it waits for a press.
 export const inspect = ({ name: fleet, id }, cell) => attempt("cells/inspect", { fleet, id, cell });
@@ -24,10 +42,11 @@ const failed = (what, { failure }) => h("p.alarm", null, `Could not ${what}: ${f
 function place({ cell, holder, details }, hosts) {
   if (holder.failure) return failed("find the cell's node", holder);
   const slow = hosts.find((host) => host.name === holder.host)?.slow;
-  return h("p.place", null, h("span", null, h("b", null, cellName(cell)),
-    holder.name ? ` is served by ${holder.name}${holder.host ? ` on ${holder.host}` : ""}, with release ${holder.release}.` : " has no node just now.",
+  return h("p.place", null, h("span", null, "Requests for ", h("b", null, cellName(cell)),
+    holder.name ? ` go to ${holder.name}${holder.host ? ` on ${holder.host}` : ""}, with release ${holder.release}.` : " have no node just now.",
     !!holder.state && holder.state !== "Serving" && h("span.alarm", null, ` That node is ${holder.state.toLowerCase()}.`),
-    !!slow && h("span.alarm", null, ` That host is slow (${slow}).`)),
+    !!slow && h("span.alarm", null, ` That host is slow (${slow}).`),
+    !details && h("small", null, `Every name has a node, so this does not show that the cell exists. ${isAdmin() ? "Inspect does." : "An admin can inspect it."}`)),
     isAdmin() && !details && h("button", { "data-key": "inspect", "data-inspect": "" }, "Inspect"));
 }
 
@@ -40,7 +59,7 @@ function contents(d) {
     h("small", null, `Tables: ${tables.join(", ") || "none"}`));
 }
 
-const isError = (entry) => !!entry.level?.startsWith("ERROR");
+const isError = (entry) => !!entry.failure;
 
 function line(entry, index) {
   const { stack, request, ...fields } = entry.fields ?? {};

@@ -1,15 +1,17 @@
 // Keeps the page in step with the admin API, and turns presses into orders.
-import { call, followLeader, moveAgain, moveTo, patience, reasonOf } from "./api.js";
+import { call, followLeader, moveAgain, moveIfUp, patience, reasonOf } from "./api.js";
 import { hold, holdPage, isUnderLastPress, mean, turnOff } from "./buttons.js";
 import { charts, failures } from "./charts.js";
-import { differences } from "./differences.js";
+import { differences, unaccepted } from "./differences.js";
 import { fill, h } from "./dom.js";
+import { effect } from "./effect.js";
 import * as finder from "./finder.js";
 import { fleetURL, onlyLooks, place, remember, remembered, shareLink, signOut, signedIn, takeLink } from "./link.js";
 import * as notices from "./notices.js";
 import * as orders from "./orders.js";
 import * as restores from "./restores.js";
 import * as rollout from "./rollout.js";
+import * as team from "./team.js";
 import * as view from "./view.js";
 
 const refreshMillis = 700;
@@ -62,6 +64,11 @@ function drawFleet() {
     title: view.title(status, paused, fleetURL(name)),
     health: view.health(status, failures(traffic)),
     "slow-hosts": view.slowHosts(cluster.hosts, status.nodeList),
+    freeze: team.freeze(status),
+    queue: team.queue(status),
+    groups: team.groups(status),
+    checks: team.checks(status),
+    effect: effect(traffic, history),
     traffic: charts(traffic, Number($("traffic-span").value), history),
     found: finder.result(search.id === id ? search.found : null, cluster.hosts, $("errors-only").checked),
     verdict: rollout.verdict(name, history, status.advice),
@@ -73,14 +80,16 @@ function drawFleet() {
     nodes: view.nodes(status, history, chosenNode),
     rehearsal: rollout.rehearsal(status),
     gate: rollout.gate(status),
-    releases: rollout.releases(status, history),
+    releases: rollout.releases(status, history, traffic?.releases ?? []),
     "preview-count": view.previewCount(previews),
     previews: view.previews(previews, $("preview-filter").value, fleetURL),
     events: view.events(events),
   };
   for (const [part, content] of Object.entries(parts)) fill($(part), content);
-  $("traffic-section").hidden = $("previews-section").hidden = name.includes(".");
+  $("effect-section").hidden = $("traffic-section").hidden = $("previews-section").hidden = name.includes(".");
   $("rehearsal-section").hidden = !status.rehearsal;
+  $("groups-section").hidden = !status.groups?.length;
+  $("checks-section").hidden = !status.checks?.length;
 }
 
 function drawButtons() {
@@ -173,11 +182,19 @@ async function loadTraffic() {
   draw();
 }
 
-async function find(query = { cell: $("find-cell").value, request: $("find-request").value.trim() }) {
-  const own = { id: shown.id, query, found: { pending: true } };
+async function find() {
+  const query = { cell: $("find-cell").value, request: $("find-request").value.trim() };
+  const own = { id: shown.id, found: { pending: true } };
   search = own;
   draw();
   own.found = await finder.find(shown, query, $("errors-only").checked);
+  draw();
+}
+
+// followCell looks the cell up again once its node has changed. Each look is among the fleet's events, so it is not done all the time.
+async function followCell({ id, found }) {
+  if (id !== shown.id || !finder.isOutdated(found, shown.status)) return;
+  await finder.locate(shown, found);
   draw();
 }
 
@@ -240,6 +257,7 @@ async function refresh() {
     draw();
     countLeftWrites();
     loadTraffic();
+    followCell(search);
   } else if (cluster.fleets.length > 0) {
     history.replaceState(null, "", `#${new URLSearchParams({ fleet: cluster.fleets[0].name })}`);
     return refresh();
@@ -258,8 +276,11 @@ function closeDialog() {
 
 // Every order but a pause asks first, and its answer is never where the finger already is, so no repeated tap gives one.
 // The button itself acts: a dialog's close event comes late, perhaps after the next question has been asked.
-function confirm(question, action, act) {
+// Evidence is what the question is about, if the dialog would cover that.
+function confirm(question, action, act, evidence) {
   $("question").textContent = question;
+  $("evidence").hidden = !evidence;
+  fill($("evidence"), evidence ?? h("div"));
   $("yes").textContent = action;
   $("yes").onclick = () => {
     closeDialog();
@@ -317,7 +338,8 @@ $("promote").onclick = () => {
 $("accept").onclick = () => {
   const page = shown;
   const what = `the differences of release ${page.status.release} of ${page.name}`;
-  confirm(`Accept ${what}? Its cells then begin to move.`, "Accept", () => order(page, "accept", { verb: `accept ${what}`, done: `Accepted ${what}` }));
+  confirm(`Accept ${what}? Its cells then begin to move.`, "Accept",
+    () => order(page, "accept", { verb: `accept ${what}`, done: `Accepted ${what}` }), unaccepted(page.status));
 };
 $("resume").onclick = () => {
   const page = shown;
@@ -328,7 +350,7 @@ $("resume").onclick = () => {
 };
 $("rollback").onclick = () => rollBack(shown, false);
 for (const id of ["preview-filter", "traffic-span"]) $(id).oninput = draw;
-$("errors-only").oninput = () => search.id === shown.id && find(search.query);
+$("errors-only").oninput = () => search.id === shown.id && find();
 $("find").onsubmit = (event) => {
   event.preventDefault();
   find();
@@ -341,7 +363,7 @@ $("found").onclick = ({ target: { dataset } }) => {
   find();
 };
 $("notice").onclick = ({ target: { dataset } }) => {
-  if (dataset.controller) moveTo(dataset.controller);
+  if (dataset.controller) moveIfUp(dataset.controller);
   if (dataset.dismiss) dismiss(dataset.dismiss);
   if ("force" in dataset) rollBack(shown, true);
 };

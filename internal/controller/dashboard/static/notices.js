@@ -1,8 +1,16 @@
 // Pure functions that say what is wrong with the page, and what became of orders.
+import { pageAt } from "./api.js";
 import { clock, h } from "./dom.js";
 
+// One that seems silent may be up: a browser calls no server whose certificate its user has yet to accept. That takes another tab, so this one keeps its orders.
+function otherController({ address, up, leads }) {
+  if (up) return h("button", { "data-key": address, "data-controller": address }, `Try ${address}`);
+  return h("p", null, leads ? `The leader at ${address} does not answer. This page waits for the next one.` : `${address} does not answer either.`,
+    location.protocol === "https:" && h("a.address", { href: pageAt(address), rel: "noreferrer", target: "_blank", "data-key": address }, " Check its certificate in a new tab"));
+}
+
 export function trouble({ text, controllers = [] }) {
-  return h("div.notice.Paused", null, h("p", null, text), controllers.map((address) => h("button", { "data-key": address, "data-controller": address }, `Try ${address}`)));
+  return h("div.notice.Paused", null, h("p", null, text), controllers.map(otherController));
 }
 
 function describe({ state, words: { verb, done }, why, given }) {

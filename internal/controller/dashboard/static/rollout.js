@@ -1,5 +1,5 @@
 // Pure functions from the API's answers to the elements that describe releases and their rollout.
-import { badge, capital, colourOf, command, count, date, empty, h, millis, percent, span } from "./dom.js";
+import { badge, capital, colourOf, command, count, date, empty, h, millis, percent, provenance, span } from "./dom.js";
 
 // verdict shows the last release that was judged bad, until one has been completed that is no rollback.
 export function verdict(name, history, advice) {
@@ -55,23 +55,25 @@ export function gate(status) {
 
 const figureNames = ["Nodes", "Requests", "Errors", "Crashes", "p50 / p99"];
 
-export function releases(status, history) {
+// releases takes its figures from the totals of the traffic. A preview has none, so it shows what its nodes have told this leader.
+export function releases(status, history, totals) {
   if (history.length === 0) return empty("None yet.");
   const row = (release) => {
     const seen = status.releases.find((r) => r.release === release.release);
-    const figures = seen?.requests
-      ? [count(seen.nodes), count(seen.requests), percent(seen.errors / seen.requests), seen.crashes, `${millis(seen.p50)} / ${millis(seen.p99)} ms`]
+    const met = totals.find((r) => r.release === release.release) ?? seen;
+    const figures = met?.requests
+      ? [count(seen?.nodes ?? 0), count(met.requests), percent(met.errors / met.requests), seen?.crashes ?? "", `${millis(met.p50)} / ${millis(met.p99)} ms`]
       : [seen?.nodes || "", "", "", seen?.crashes || "", ""];
     const line = h("tr", null,
       h("td", null, h(`i.node.Serving.${colourOf(release.release, history)}`), release.release),
       h("td", null, badge(release.outcome)),
-      h("td.long", null, release.cause, h("small", null, [release.by, date(release.created), release.digest.slice(0, 12)].filter(Boolean).join(" · "))),
+      h("td.long", null, release.cause, h("small", null, [release.by, date(release.created), release.digest.slice(0, 12)].filter(Boolean).join(" · ")), provenance(release)),
       figures.map((figure, i) => h("td.number", { "data-label": figureNames[i] }, figure)));
     return release.verdict ? [line, h("tr", null, h("td.verdict.alarm", { colspan: 8 }, release.verdict))] : [line];
   };
   return h("table.wide", null,
     h("tr", null, ["Release", "Outcome", "Cause"].map((name) => h("th", null, name)),
       figureNames.slice(0, -1).map((name) => h("th.number", null, name)),
-      h("th.number", { title: "Upper bounds on a request's time in the app" }, figureNames.at(-1))),
+      h("th.number", { title: totals.length > 0 ? "How long users waited" : "Upper bounds on a request's time in the app" }, figureNames.at(-1))),
     history.toReversed().flatMap(row));
 }

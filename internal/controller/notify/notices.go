@@ -1,0 +1,58 @@
+// Package notify decides what a fleet's receivers are told, and words it.
+//
+// A notice is saved in the fleet's record by the very swap that it tells of, so no change of leader can lose it. The leader
+// then copies it to an Outbox, which is a record of its own. So a receiver that is dead makes no step's swap larger or later.
+package notify
+
+import (
+	"slices"
+	"time"
+
+	"sluice.dev/sluice/internal/controller/observe"
+	"sluice.dev/sluice/internal/controller/redact"
+	"sluice.dev/sluice/internal/protocol/evidence"
+	"sluice.dev/sluice/internal/protocol/fleet"
+)
+
+const (
+	// mostFresh is reached only if the store takes the fleet's record and refuses its outbox, for dozens of rollouts.
+	mostFresh      = 100
+	longestMessage = 1000
+)
+
+// kinds has the notice for each kind of event that has one.
+var kinds = map[string]string{
+	"release": fleet.NoticeStart, "verdict": fleet.NoticeVerdict, "complete": fleet.NoticeEnd,
+	"pause": fleet.NoticeHold, "differs": fleet.NoticeHold, "held": fleet.NoticeHold,
+}
+
+// Record returns after, with a notice of each thing that has happened since before. It drops the notices up to taken, which the outbox has saved.
+func Record(before, after fleet.Fleet, taken uint64, now time.Time) fleet.Fleet {
+	if len(after.Spec.Notify) == 0 || after.Parent != "" {
+		after.Notices.Fresh = nil
+		return after
+	}
+	notices := after.Notices
+	notices.Fresh = slices.DeleteFunc(slices.Clone(notices.Fresh), func(n fleet.Notice) bool { return n.Seq <= taken })
+	for _, e := range observe.Narrate(before, after) {
+		release, _ := after.Release(e.Release)
+		kind := kinds[e.Kind]
+		if kind == fleet.NoticeStart && release.RollbackTo != 0 {
+			kind = fleet.NoticeRollback
+		}
+		if kind == "" {
+			continue
+		}
+		// The time keeps the numbers rising if the record is put back from an older copy.
+		notices.Last = max(notices.Last+1, uint64(now.UnixMilli()))
+		notices.Fresh = append(notices.Fresh, fleet.Notice{
+			Seq: notices.Last, Time: now.UTC(), Kind: kind, Release: e.Release, By: release.By, Provenance: release.Provenance,
+			Message: evidence.Printable(redact.NamelessText(e.Message), longestMessage),
+		})
+	}
+	if notices.Fresh = notices.Fresh[max(len(notices.Fresh)-mostFresh, 0):]; len(notices.Fresh) == 0 {
+		notices.Fresh = nil
+	}
+	after.Notices = notices
+	return after
+}

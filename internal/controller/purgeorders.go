@@ -227,7 +227,9 @@ func (o purgeOrder) deleteStrays(ctx context.Context) error {
 	if failure != nil {
 		return failure
 	}
-	if names, err = o.ownLogsOfStrays(ctx); err == nil && len(names) > 0 {
+	names, err = o.ownLogsOfStrays(ctx)
+	// Safeguard: a purge that does not wait for what a damaged log has borrowed.
+	if names = slices.DeleteFunc(names, func(name string) bool { return slices.Contains(o.Nodes, name) }); err == nil && len(names) > 0 {
 		err = fmt.Errorf("the log of node %.100s is still in the store", names[0])
 	}
 	return err

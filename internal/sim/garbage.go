@@ -31,6 +31,11 @@ func (s *simulation) garbage(depth int) []string {
 		switch state, _ := record.Read[nodelog.State](ctx, s.truth(), nodelog.StateKey(n.Name)); {
 		case !n.Dead():
 			firstSlot[n.Name] = nodelog.SlotKey(n.Name, state.Value.Trim)
+			for _, loan := range state.Value.Borrowed {
+				for number := loan.From; number < loan.To; number++ {
+					wanted[nodelog.TailKey(loan.Author, number)] = true
+				}
+			}
 			// The one after the last may be on its way into the record.
 			for number := state.Value.Tails.From; number <= state.Value.Tails.To; number++ {
 				wanted[nodelog.TailKey(n.Name, number)] = true

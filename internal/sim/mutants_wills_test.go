@@ -4,12 +4,12 @@ package sim
 func init() {
 	const (
 		plain, either = "TestAWillWritesNoPackAndSwapsNoLease", "TestAWillOutlivesEitherSide"
-		advance       = "err := w.advance(w.ctx, func(s *State) { s.Will = will })"
+		advance       = "err := w.advance(w.ctx, func(s *State) { s.Will, s.Lent = will, lent })"
 		despiteFreeze = advance + "\n\tif err != nil {\n\t\t_, err = (&Remains{node: w.node, state: w.state}).amend(w.ctx, w.store, func(s *State) { s.Will = will })\n\t}"
-		makeWill      = "return g.makeWill(heir, holdings, closed)"
+		makeWill      = "if willed, err := g.tryWill("
 	)
 	for m, test := range map[removal]string{
-		{"a will that follows the heir's carrying", " && g.carriedBy(heir, holdings)", ""}:                                                                                             either,
+		{"a will that follows the heir's carrying", "!g.carriedBy(heir, holdings, estate)", "false"}:                                                                                   either,
 		{"carrying in a fresh tail object", "needed.Exactly = true", "needed.Exactly = false"}:                                                                                         either,
 		{"a carried tail that outlasts a trim", "return append(tail, h.tail...)", "if len(h.tail) > 0 && !h.legacy.heard {\n\t\treturn h.tail\n\t}\n\treturn append(tail, h.tail...)"}: either,
 		{"a will or packs, never both", makeWill, "go g.settler.asGiver(heir, holdings, closed, false, func(*holding) {})\n\t\t\t" + makeWill}:                                         plain,

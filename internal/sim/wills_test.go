@@ -5,6 +5,7 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"slices"
 	"testing"
 	"time"
 
@@ -88,8 +89,8 @@ func TestAWillWritesNoPackAndSwapsNoLease(t *testing.T) {
 			t.Errorf("%d packs were written, and %d leases swapped", packs, swaps)
 		}
 		s.expectLease(heir, 1)
-		if left := append(s.keys("log/a/"), s.keys("tails/a/")...); len(left) > 0 {
-			t.Errorf("the giver has left %v", left)
+		if left := append(s.keys("log/a/"), s.keys("tails/a/")...); !slices.Equal(left, s.borrowedKeys(heir)) {
+			t.Errorf("the giver has left %v, and the heir has borrowed %v", left, s.borrowedKeys(heir))
 		}
 		var stored struct{ Format int }
 		s.must(json.Unmarshal(testkit.Must(s.truth().Get(context.Background(), nodelog.StateKey("a"))).Data, &stored))
@@ -230,6 +231,15 @@ func TestAWillOutlivesEitherSide(t *testing.T) {
 				s.must(s.wait(background(func() error { return s.b.engine.Flush(s.b.Context()) })))
 				s.writeMany(s.a, 3)
 				s.Run(3 * time.Second)
+				scene(s)
+			})
+		})
+		t.Run(name+", with a loan", func(t *testing.T) {
+			playWilled(t, func(s *script) {
+				s.writeMany(s.a, 2)
+				s.Run(3 * time.Second)
+				s.flush(s.a)
+				s.writeMany(s.a, 1)
 				scene(s)
 			})
 		})

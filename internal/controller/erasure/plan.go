@@ -208,7 +208,7 @@ func (p *planner) cleanUp() {
 		}
 	}
 	if !p.straysDeleted(wanted) {
-		p.order(DeleteStrays, "", nil)
+		p.order(DeleteStrays, "", func(o *Order) { o.Nodes = p.strandedAuthors() })
 	}
 	for _, h := range p.Hosts {
 		if scrubbed := p.attempts(Scrub, h.Name).succeeded; !h.Silent && scrubbed < wanted {

@@ -81,6 +81,14 @@ func (p *planner) awaitedLanes(one *progress) (ids []string) {
 	return ids
 }
 
+// strandedAuthors returns the nodes whose tail objects were read with a log that has borrowed them, and stay as long as it does.
+func (p *planner) strandedAuthors() (names []string) {
+	for _, log := range p.logs {
+		names = append(names, log.Authors...)
+	}
+	return names
+}
+
 // noteRemoved takes a removed node whose log had a purge's cell for one that has only now flushed.
 func (j *Job) noteRemoved(node string) {
 	for _, p := range j.purges {

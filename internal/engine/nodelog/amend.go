@@ -16,10 +16,11 @@ func (w *Writer) Close(ctx context.Context, moved Revisions) error {
 	next, _ := w.Progress()
 	// Safeguard: a will that outlasts its log.
 	empty := func(s *State) { s.Phase, s.Trim, s.Tails, s.End, s.Addr = Sealed, next, Tails{}, next, "" }
-	if err := w.advance(ctx, withLeases(moved, empty)); err != nil {
+	before, after, err := w.dropTails(ctx, nil, withLeases(moved, empty))
+	if err != nil {
 		return err
 	}
-	return deleteLog(ctx, w.store, w.node, func(listedSlot) bool { return false })
+	return deleteLog(ctx, w.store, w.node, before, after, func(listedSlot) bool { return false })
 }
 
 // Renumber returns once every fencer is sure to find that the node has reached a release.
@@ -76,7 +77,7 @@ func (w *Writer) swap(ctx context.Context, next State) error {
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	if err == nil {
-		w.lease = next.ReadLease()
+		w.lease, w.borrows = next.ReadLease(), len(next.Borrowed) > 0
 	}
 	if trim := state.Value.Trim; trim > w.recorded {
 		w.recorded, w.recordedAt = trim, w.store.Clock.Now()

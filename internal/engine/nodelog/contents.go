@@ -21,6 +21,8 @@ import (
 type Contents struct {
 	// Cells has the hash of each cell that has a commit there.
 	Cells map[keyspace.Hash]bool
+	// Authors has the nodes whose tail objects stay, since the log has borrowed them. Cells covers those.
+	Authors []string
 	// Lanes has the dead relays' lanes that stay with the log. Cells covers the batches of all nodes in those.
 	Lanes []string
 }
@@ -59,8 +61,16 @@ func (r *contentsReader) readLog(ctx context.Context, state State) error {
 			return err
 		}
 	}
-	if _, _, err := r.readAll(ctx, tailPrefix(r.node), "", r.addTail); err != nil {
-		return err
+	for _, loan := range state.Borrowed {
+		r.Authors = append(r.Authors, loan.Author)
+		for span, share := range loan.Shares {
+			r.epochs[span] = max(r.epochs[span], share.CarriedAs)
+		}
+	}
+	for _, author := range append([]string{r.node}, r.Authors...) {
+		if _, _, err := r.readAll(ctx, tailPrefix(author), "", r.addTail); err != nil {
+			return err
+		}
 	}
 	_, _, err := r.readAll(ctx, string(ownSlots(r.node)), "", r.addOwnSlot)
 	return err

@@ -269,10 +269,15 @@ func placeSeal(ctx context.Context, s record.Store, node string, state State, la
 func (r *Remains) Discard(ctx context.Context, s record.Store, moved Revisions) error {
 	end := r.state.Value.End
 	// Another fencer may have emptied the log, and known fewer of its leases.
-	empty := func(state *State) { state.Trim, state.Tails, state.Lanes = end, Tails{}, nil }
-	if _, err := r.amend(ctx, s, withLeases(moved, empty)); err != nil {
+	empty := func(state *State) { state.Trim, state.Tails, state.Borrowed, state.Lanes = end, Tails{}, nil, nil }
+	emptied, err := r.amend(ctx, s, withLeases(moved, empty))
+	if err != nil {
 		return err
 	}
+	return deleteLog(ctx, s, r.node, r.state.Value, emptied.Value, isSealAt(end))
+}
+
+func isSealAt(end uint64) func(listedSlot) bool {
 	// Safeguard: the kept seal.
-	return deleteLog(ctx, s, r.node, func(slot listedSlot) bool { return slot == listedSlot{end, true} })
+	return func(slot listedSlot) bool { return slot == listedSlot{end, true} }
 }

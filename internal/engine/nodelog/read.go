@@ -81,6 +81,11 @@ func (c carried) read(ctx context.Context, s record.Store, node string, state St
 		trimmed, err = readTails(reading, s, node, state.Tails)
 		return err
 	})
+	var loans []foundLoan
+	group.Go(func() (err error) {
+		loans, err = readLoans(reading, s, state.Borrowed)
+		return err
+	})
 	for i := range batches {
 		slot := state.Trim + uint64(i)
 		if batches[i].data = c.batches[slot]; batches[i].data == nil {
@@ -99,7 +104,7 @@ func (c carried) read(ctx context.Context, s record.Store, node string, state St
 	if err := group.Wait(); err != nil {
 		return nil, err
 	}
-	remains := readRemains(node, state, trimmed, batches)
+	remains := readRemains(node, state, loans, trimmed, batches)
 	if c.damage != nil {
 		remains.damage, remains.damagedSlot = fmt.Errorf("%w: %w", record.ErrDamaged, c.damage), math.MaxUint64
 	}

@@ -27,6 +27,8 @@ type Remains struct {
 	// damage, if any, is that of the last unreadable slot.
 	damage      error
 	damagedSlot uint64
+	// loans has the damage of each that is borrowed.
+	loans []foundLoan
 }
 
 type commit struct {
@@ -37,9 +39,13 @@ type commit struct {
 }
 
 // readRemains makes sense of a node's batches, of which the first is that at the trim mark of its record.
-func readRemains(node string, state State, trimmed foundTails, batches []found) *Remains {
+func readRemains(node string, state State, loans []foundLoan, trimmed foundTails, batches []found) *Remains {
 	r := &Remains{node: node, end: state.Trim + uint64(len(batches)), damage: trimmed.damage, damagedSlot: max(state.Trim, 1) - 1}
-	for _, commits := range trimmed.commits {
+	var objects [][]Logged
+	for _, loan := range loans {
+		objects, r.loans = append(objects, loan.commits...), append(r.loans, foundLoan{loan.Shares, foundTails{damage: loan.damage}})
+	}
+	for _, commits := range append(objects, trimmed.commits...) {
 		for i := range commits {
 			r.commits = append(r.commits, commit{&commits[i], keyspace.HashOf(commits[i].Cell), len(r.commits)})
 		}
@@ -74,6 +80,10 @@ func (r *Remains) endIsLost() bool { return r.damagedSlot == math.MaxUint64 }
 func (r *Remains) Tail(l lease.Lease) ([]patch.Delta, error) {
 	if r.damage != nil && r.damagedSlot >= l.LogFrom {
 		return nil, r.damage
+	}
+	// Safeguard: noticing a lost loan.
+	if err := lackedBy(l, r.loans); err != nil {
+		return nil, err
 	}
 	// No lease names a node before its first slot is saved.
 	if reached := max(r.seenNext, l.LogFrom, 1); r.end < reached {

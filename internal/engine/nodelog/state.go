@@ -25,6 +25,8 @@ type State struct {
 	// Trim is the first slot that a lease may need. What it may need of earlier ones is in Tails.
 	Trim  uint64 `json:"trim"`
 	Tails Tails  `json:"tails,omitzero"`
+	// Borrowed has the commits that come before those in Tails.
+	Borrowed []Loan `json:"borrowed,omitempty"`
 	// Leases has the revisions that the log was trimmed for, or that have a large commit. An earlier one may lack writes. Sluice 0.2.0 left it out.
 	Leases Revisions `json:"leases,omitempty"`
 	// Saved says that every slot below it was saved, so a log that ends sooner has lost some. Sluice 0.2.0 left it out.
@@ -48,11 +50,13 @@ type State struct {
 	LetsGo bool `json:"letsGo,omitempty"`
 	// Will is final once the log is not Open. lease.ReadWill reads it too.
 	Will *lease.Will `json:"will,omitempty"`
+	// Lent has the authors of the tail objects that the will's heir was offered. It never changes.
+	Lent []string `json:"lent,omitempty"`
 }
 
-// StoredFormat keeps a build of protocol 6 from a record that has a will, which it would drop.
+// StoredFormat keeps a build of protocol 6 from a record that has a will or a loan, which it would drop.
 func (s State) StoredFormat() int {
-	if s.Will != nil {
+	if s.Will != nil || len(s.Borrowed) > 0 {
 		return record.Format
 	}
 	return record.SharedFormat

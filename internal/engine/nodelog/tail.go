@@ -37,6 +37,8 @@ type Tails struct {
 	To   uint64 `json:"to"`
 }
 
+func (t Tails) count() uint64 { return t.To - t.From }
+
 const tailsPrefix = "tails/"
 
 func tailPrefix(node string) string { return tailsPrefix + node + "/" }
@@ -58,6 +60,17 @@ type chain struct {
 	Tails
 	// bytes is the sizeOf all their commits.
 	bytes int64
+	// borrowed has older commits than any in Tails.
+	borrowed []Loan
+}
+
+// total returns how many objects a fencer would read, and the sizeOf their commits.
+func (c chain) total() (objects uint64, bytes int64) {
+	objects, bytes = c.count(), c.bytes
+	for _, loan := range c.borrowed {
+		objects, bytes = objects+loan.count(), bytes+loan.Bytes
+	}
+	return objects, bytes
 }
 
 // extend returns the chain that has all of kept, and the commits of its new object, if it needs one. The present chain has those
@@ -65,7 +78,8 @@ type chain struct {
 func (c chain) extend(kept []Logged, trimmed uint64, afresh bool) (chain, []Logged) {
 	// Safeguard: a commit in one tail object only.
 	added := kept[sort.Search(len(kept), func(i int) bool { return kept[i].Slot >= trimmed }):]
-	if afresh || len(added) == len(kept) || c.To-c.From >= maxTails || c.bytes+sizeOf(added) > 2*sizeOf(kept)+tailSlack {
+	if objects, bytes := c.total(); afresh || len(added) == len(kept) || objects >= maxTails || bytes+sizeOf(added) > 2*sizeOf(kept)+tailSlack {
+		c.borrowed = nil
 		// Safeguard: a fresh tail object has all that is kept.
 		c.From, c.bytes, added = c.To, 0, kept
 	}

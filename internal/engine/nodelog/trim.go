@@ -23,6 +23,8 @@ type Needed struct {
 	Leases Revisions
 	// Exactly asks that the store be left with no other commit of those slots.
 	Exactly bool
+	// Borrowed, which is only for an exact trim, has the first of the carried commits. Commits leaves those out.
+	Borrowed []Loan
 }
 
 // TrimDue reports whether the log has grown enough since its last trim: by so many of its own slots,
@@ -52,25 +54,42 @@ func (w *Writer) Trim(ctx context.Context, needed Needed) error {
 	}
 	old := w.chain
 	next, added := old.extend(bySlot(needed.Commits), w.trimmed, needed.Exactly)
+	if needed.Exactly {
+		next.borrowed = needed.Borrowed
+	}
 	// Safeguard: deleting tail objects after the record drops them.
 	err := w.saveAges(ctx)
 	if err == nil && len(added) > 0 {
 		// Safeguard: saving a tail object before the record names it.
 		err = saveTail(ctx, w.store, w.node, old.To, added)
 	}
+	var before, after State
 	if err == nil {
 		// The mark moves first, so that a fencer never takes a deleted slot for the log's end.
 		// Safeguard: a number that outlasts a trim.
 		// Safeguard: naming tail objects in the record.
 		// Safeguard: the trim mark.
-		err = w.advance(ctx, withLeases(needed.Leases, func(s *State) { s.Trim, s.Tails = mark, next.Tails }))
+		trim := withLeases(needed.Leases, func(s *State) { s.Trim, s.Tails = mark, next.Tails })
+		before, after, err = w.dropTails(ctx, next.borrowed, trim)
 	}
 	if err != nil {
 		w.stop(err) // The upload may yet land, so its number cannot be used again.
 		return err
 	}
 	w.trimmed, w.chain = mark, next
-	return errors.Join(w.deleteBelow(ctx, mark), w.store.Delete(ctx, tailKeys(w.node, Tails{old.From, next.From})))
+	return errors.Join(w.deleteBelow(ctx, mark), deleteUnnamed(ctx, w.store, w.node, after, nil, before.tailKeys(w.node)))
+}
+
+// dropTails is advance for a change that replaces the record's tail objects. It returns the record as it was, and as it is.
+func (w *Writer) dropTails(ctx context.Context, borrowed []Loan, change func(*State)) (before, after State, _ error) {
+	err := w.advance(ctx, func(s *State) {
+		before = *s
+		change(s)
+		// Safeguard: naming loans in the record.
+		s.Borrowed = borrowed
+		after = *s
+	})
+	return before, after, err
 }
 
 // bySlot keeps the order within a slot. It sorts places, since a stable sort would move each commit many times.
@@ -89,17 +108,23 @@ func bySlot(commits []Logged) []Logged {
 
 // Sweep deletes what landed in the store after Trim had deleted it. It must not run with Trim or Close.
 func (w *Writer) Sweep(ctx context.Context) error {
-	return deleteFound(ctx, w.store, w.node, func(slot listedSlot) bool { return slot.number >= w.trimmed }, w.chain.From)
+	if !w.takeTurn(ctx) {
+		return context.Cause(ctx)
+	}
+	state := w.state.Value
+	w.endTurn()
+	return deleteFound(ctx, w.store, w.node, state, nil, func(slot listedSlot) bool { return slot.number >= w.trimmed }, w.chain.From)
 }
 
-// deleteLog deletes all of a log whose record says that it is empty, but for some slots.
-func deleteLog(ctx context.Context, s record.Store, node string, keep func(listedSlot) bool) error {
+// deleteLog deletes all of a log whose record says that it is empty, but for some slots and what is lent. The record was as before until then.
+func deleteLog(ctx context.Context, s record.Store, node string, before, empty State, keep func(listedSlot) bool) error {
 	// Safeguard: deleting a dead node's tail objects.
-	return deleteFound(ctx, s, node, keep, math.MaxUint64)
+	return deleteFound(ctx, s, node, empty, before.Borrowed, keep, math.MaxUint64)
 }
 
-// deleteFound deletes, in one request, the node's slots that are not to be kept and its tail objects below a number. Those that landed late are included.
-func deleteFound(ctx context.Context, s record.Store, node string, keep func(listedSlot) bool, firstTail uint64) error {
+// deleteFound deletes, in one request, the node's slots that are not to be kept, and those of its tail objects below a number
+// and of its former loans that are unnamed. Those that landed late are included.
+func deleteFound(ctx context.Context, s record.Store, node string, state State, loans []Loan, keep func(listedSlot) bool, firstTail uint64) error {
 	var tails []string
 	var listing errgroup.Group
 	listing.Go(func() (err error) {
@@ -110,5 +135,6 @@ func deleteFound(ctx context.Context, s record.Store, node string, keep func(lis
 	if err = errors.Join(err, listing.Wait()); err != nil {
 		return err
 	}
-	return s.Delete(ctx, append(ownSlots(node).keysBut(slots, keep), tails...))
+	// Safeguard: deleting a dead node's loans.
+	return deleteUnnamed(ctx, s, node, state, ownSlots(node).keysBut(slots, keep), append(tails, loanKeys(loans)...))
 }

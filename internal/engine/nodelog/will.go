@@ -11,10 +11,14 @@ import (
 	"sluice.dev/sluice/internal/protocol/lease"
 )
 
-// MakeWill returns once the node's record has its will. It fails as Renumber does, and so in any record that a fencer has frozen.
-func (w *Writer) MakeWill(will *lease.Will) error {
+// MakeWill returns once the node's record has its will, whose heir was offered some loans. It fails as Renumber does, and so in any record that a fencer has frozen.
+func (w *Writer) MakeWill(will *lease.Will, loans []Loan) error {
+	var lent []string
+	for _, loan := range loans {
+		lent = append(lent, loan.Author)
+	}
 	// Safeguard: a will only in an open record.
-	err := w.advance(w.ctx, func(s *State) { s.Will = will })
+	err := w.advance(w.ctx, func(s *State) { s.Will, s.Lent = will, lent })
 	if err != nil {
 		w.fail(err)
 	}
@@ -33,13 +37,17 @@ func (w *Writer) PassCarriedSlot(ctx context.Context) error {
 func (r *Remains) Willed(l lease.Lease) bool { return r.state.Value.Will.Ends(l) }
 
 // RewriteLeases stores, as they resolve, those leases of some ranges that wills have given to a lost node. That is for a fencer which
-// knows nothing of wills. It first freezes the node's record: a node that may still trim would take the swap for the end of its handoff.
+// knows nothing of wills or loans. It first freezes the node's record: a node that may still trim would take the swap for the end of its handoff.
 func RewriteLeases(ctx context.Context, s record.Store, lost string, ranges []keyspace.Range) error {
 	reader := lease.NewReader(s)
 	var rewrites errgroup.Group
 	rewrites.SetLimit(parallelReads)
-	if _, err := stopTrimming(ctx, s, lost); err != nil {
+	state, err := stopTrimming(ctx, s, lost)
+	if err != nil {
 		return unlessDamaged(err) // The fencer reports damage.
+	}
+	if err := endLoans(ctx, s, lost, state); err != nil {
+		return err
 	}
 	for _, span := range ranges {
 		rewrites.Go(func() error {

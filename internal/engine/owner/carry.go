@@ -4,26 +4,39 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"time"
 
+	"sluice.dev/sluice/internal/engine/nodelog"
 	"sluice.dev/sluice/internal/protocol/lease"
 )
 
 // This file has the heir's side of a will.
 
+// Estate is what a giver is about to will to its heir.
+type Estate struct {
+	Burdens []Burden `json:"burdens"`
+	// Loans has the tail objects that the heir may name, so that it need not save their commits again.
+	Loans []nodelog.Loan `json:"loans,omitempty"`
+	// ExactIn is how soon those are due to be replaced by one that has nothing which is in packs.
+	ExactIn time.Duration `json:"exactIn,omitempty"`
+}
+
 // Burden is what an heir takes on for a range that is to be willed to it.
 type Burden struct {
 	Tail
+	// Lent is how many of the tail's first commits are in the loans.
+	Lent int `json:"lent,omitempty"`
 	// SweepIn, unless zero, is how soon the range's packs are due to be listed.
 	SweepIn time.Duration `json:"sweepIn,omitempty"`
 }
 
 // carry is Peer.Carry.
-func (r *heir) carry(ctx context.Context, burdens []Burden) error {
+func (r *heir) carry(ctx context.Context, estate Estate) error {
 	if !r.table.mayCarry() {
 		return errors.New("a node that has made a will carries no tail")
 	}
-	for _, b := range burdens {
+	for _, b := range estate.Burdens {
 		h := r.table.find(b.Range.First())
 		if h == nil || h.span != b.Range {
 			return fmt.Errorf("%s does not serve range %s", r.Node.Name, b.Range)
@@ -36,7 +49,7 @@ func (r *heir) carry(ctx context.Context, burdens []Burden) error {
 			return fmt.Errorf("the lease of range %s has moved", b.Range)
 		}
 	}
-	return startTask(r.checkpointer.saveCarried).wait(ctx)
+	return startTask(func() error { return r.checkpointer.saveCarried(estate) }).wait(ctx)
 }
 
 // beginCarrying has each trim keep an inherited tail from now on. It reports false if h has no such tail.
@@ -50,8 +63,8 @@ func (h *holding) beginCarrying(b Burden) bool {
 	return true
 }
 
-// saveCarried returns once the record names a tail object with all that the holdings carry.
-func (c *checkpointer) saveCarried() error {
+// saveCarried returns once the record names tail objects with all that the holdings carry.
+func (c *checkpointer) saveCarried(estate Estate) error {
 	if err := c.journal.PassCarriedSlot(c.ctx); err != nil {
 		return err
 	}
@@ -66,7 +79,32 @@ func (c *checkpointer) saveCarried() error {
 	// Any other trim takes the commits of earlier slots to be in tail objects already.
 	// Safeguard: carrying in a fresh tail object.
 	needed.Exactly = true
+	// A repeated call may offer objects that were deleted once this node had dropped them.
+	// Safeguard: borrowing once at most.
+	if !c.borrowsNoMore && len(estate.Loans) > 0 {
+		needed.Commits, needed.Borrowed = estate.notLent(needed.Commits), estate.Loans
+		// Safeguard: a sweep that rollouts do not put off.
+		c.sweepAt.Store(min(c.sweepAt.Load(), int64(c.clock.Now()+estate.ExactIn)))
+	}
+	c.borrowsNoMore = true
 	return c.journal.Trim(c.ctx, needed)
+}
+
+// notLent removes from an heir's unpacked commits those that are in the loans.
+func (e Estate) notLent(commits []nodelog.Logged) []nodelog.Logged {
+	left := map[Tail]int{}
+	for _, b := range e.Burdens {
+		left[Tail{b.Range, b.Epoch + 1, lease.CarriedSlot}] = b.Lent
+	}
+	return slices.DeleteFunc(commits, func(c nodelog.Logged) bool {
+		carried := Tail{c.Range, c.Epoch, c.Slot}
+		// Safeguard: carrying what the loans lack.
+		if left[carried] == 0 {
+			return false
+		}
+		left[carried]--
+		return true
+	})
 }
 
 // unpacked returns the commits that a trim must keep for h. The caller has mu.

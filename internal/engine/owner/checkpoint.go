@@ -3,6 +3,7 @@ package owner
 import (
 	"bytes"
 	"context"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -41,13 +42,18 @@ type checkpointer struct {
 
 	// trimming is held while the log is trimmed, swept or closed.
 	trimming *semaphore.Weighted
+	// borrowsNoMore is set once the node has carried or been flushed. Trimming guards it.
+	borrowsNoMore bool
+	// sweepAt is when the next sweep is due.
+	sweepAt atomic.Int64
 	// lastTrim is run's alone.
 	lastTrim *task
 }
 
 func (c *checkpointer) run() {
 	var last uint64
-	sweepAt, shortenedAt := c.clock.Now()+laterSweeps*c.SweepGrace, c.clock.Now()
+	shortenedAt := c.clock.Now()
+	c.putOffSweep()
 	for clock.Wait(c.ctx, c.clock, tick, c.books.filled) == nil {
 		if c.table.spent() {
 			c.closeLog()
@@ -69,8 +75,8 @@ func (c *checkpointer) run() {
 			c.trimAside(func() error { return c.trim(false) })
 		case c.books.overdue.Swap(false):
 			c.shorten(false)
-		case c.clock.Now() >= sweepAt:
-			sweepAt = c.clock.Now() + laterSweeps*c.SweepGrace
+		case c.sweepIn() <= 0:
+			c.putOffSweep()
 			c.trimAside(c.sweep)
 		// Safeguard: a checkpoint for stalled commits.
 		case c.books.tailsHalfFull() && c.books.stalledBytes.Load() > 0: // They add nothing to the log, which may so never grow enough.
@@ -140,6 +146,14 @@ func (c *checkpointer) trim(flood bool) error {
 func (c *checkpointer) sweep() error {
 	_, err := c.trimExactly(0)
 	return err
+}
+
+func (c *checkpointer) putOffSweep() {
+	c.sweepAt.Store(int64(c.clock.Now() + laterSweeps*c.SweepGrace))
+}
+
+func (c *checkpointer) sweepIn() time.Duration {
+	return time.Duration(c.sweepAt.Load()) - c.clock.Now()
 }
 
 // needed has the newest saved slot, which shows where the log ends.

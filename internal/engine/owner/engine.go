@@ -120,7 +120,7 @@ func Start(ctx context.Context, c Config) (*Engine, error) {
 	feeder := &feeder{life: l, table: table}
 	settler := &settler{life: l, library: library, copier: copier, books: books, granter: granter}
 	heir := &heir{life: l, table: table, books: books, receiver: receiver, settler: settler, checkpointer: checkpointer, expected: map[keyspace.Range]*expectation{}}
-	rewriter := &rewriter{life: l, table: table}
+	rewriter := &rewriter{life: l, table: table, checkpointer: checkpointer}
 	janitor := &janitor{life: l, table: table}
 	inspector := &inspector{life: l, table: table, library: library}
 	inUse := &workingSets{life: l, table: table, cache: books.cache, shelf: local}

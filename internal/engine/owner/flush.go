@@ -31,6 +31,9 @@ func (c *checkpointer) trimExactly(end uint64) (bool, error) {
 		return false, context.Cause(c.ctx)
 	}
 	defer c.trimming.Release(1)
+	// A purge would wait for the lender's objects to go, and flushes this node no more.
+	// Safeguard: no loan after a flush.
+	c.borrowsNoMore = c.borrowsNoMore || end > 0
 	needed := c.needed()
 	// Safeguard: a flush that rewrites tail objects.
 	if needed.Exactly = true; needed.From < end {

@@ -75,10 +75,10 @@ func (g *giver) tooLong(holdings []*holding, heir lease.Node) []*holding {
 	return nil
 }
 
-// handover is a move, and whether the leader lets it end with a will.
+// handover is a move, and whether the leader lets it end with a will, and lend tail objects.
 type handover struct {
 	control.Move
-	willAllowed bool
+	willAllowed, loansAllowed bool
 }
 
 // handOff makes one move, unless stillWanted fails just before the ranges would close.
@@ -144,7 +144,7 @@ func (g *giver) tryHandOff(ctx context.Context, move handover, holdings []*holdi
 	case move.To.Name == "":
 		return g.apart(holdings, g.SwapGap, g.abandon)
 	}
-	return g.bequeath(nodelog.Mark{Heir: move.To, ForWill: move.willAllowed && g.mayWill(holdings)}, holdings, began)
+	return g.bequeath(nodelog.Mark{Heir: move.To, ForWill: move.willAllowed && g.mayWill(holdings)}, holdings, move.loansAllowed, began)
 }
 
 // checkGrants fails if a node may not have one of the ranges.
@@ -201,7 +201,7 @@ func (g *giver) close(h *holding) lease.Record {
 
 // bequeath fills in a mark, gives ranges away with it, and returns once the heir serves them. The caller has the turns,
 // and began the handoff at began.
-func (g *giver) bequeath(mark nodelog.Mark, holdings []*holding, began time.Duration) error {
+func (g *giver) bequeath(mark nodelog.Mark, holdings []*holding, lends bool, began time.Duration) error {
 	closing := g.clock.Now()
 	heir, closed := mark.Heir, map[*holding]*lease.Record{}
 	var tails []Tail
@@ -230,10 +230,11 @@ func (g *giver) bequeath(mark nodelog.Mark, holdings []*holding, began time.Dura
 	g.times.Store(&control.HandoffTimes{CatchUp: closing - began, Append: saved - closing, Inherit: g.clock.Now() - saved})
 	g.table.bequeath(holdings, heir)
 	settled := startTask(func() error {
-		// Safeguard: a will that follows the heir's carrying.
-		if err == nil && mark.ForWill && g.carriedBy(heir, holdings) {
+		if err == nil && mark.ForWill {
 			// Safeguard: a will or packs, never both.
-			return g.makeWill(heir, holdings, closed)
+			if willed, err := g.tryWill(heir, holdings, closed, lends); willed {
+				return err
+			}
 		}
 		return g.settler.asGiver(heir, holdings, closed, err == nil, g.forget)
 	})

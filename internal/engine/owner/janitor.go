@@ -4,6 +4,7 @@ import (
 	"errors"
 	"maps"
 	"slices"
+	"sync"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -62,8 +63,35 @@ func (j *janitor) round() error {
 	if err == nil {
 		still, err = j.stillAfter(stillFor, still)
 	}
-	if err != nil || len(still) == 0 {
+	if err != nil {
 		return err
+	}
+	return errors.Join(j.tidyLenders(still), j.discardUnheld(still))
+}
+
+// tidyLenders takes them out of a survey. Each rollout leaves many for some minutes, which is no reason to read every lease.
+func (j *janitor) tidyLenders(still map[string]string) error {
+	var mu sync.Mutex
+	var group errgroup.Group
+	group.SetLimit(parallelSweeps)
+	for _, node := range slices.Sorted(maps.Keys(still)) {
+		group.Go(func() error {
+			isLender, err := nodelog.TidyLender(j.ctx, j.Store, node)
+			if isLender {
+				mu.Lock()
+				defer mu.Unlock()
+				delete(still, node)
+			}
+			return err
+		})
+	}
+	return group.Wait()
+}
+
+// discardUnheld fences and deletes those logs of a survey whose nodes hold no range.
+func (j *janitor) discardUnheld(still map[string]string) error {
+	if len(still) == 0 {
+		return nil
 	}
 	// Whether to give up a node that holds a range is for the controller to say.
 	began := j.clock.Now()

@@ -93,7 +93,7 @@ func (e *Engine) Handoff(ctx context.Context, o control.HandoffOrder) error {
 	stillWanted := func() error { return errors.Join(e.CheckOrder(o.Order), context.Cause(e.ctx)) }
 	var moves errgroup.Group
 	for _, move := range o.Moves {
-		moves.Go(func() error { return e.giver.handOff(ctx, handover{move, o.MayWill}, stillWanted) })
+		moves.Go(func() error { return e.giver.handOff(ctx, handover{move, o.MayWill, !o.Purging}, stillWanted) })
 	}
 	return moves.Wait()
 }

@@ -19,8 +19,8 @@ type Peer interface {
 	Bequeath(context.Context, Bequest) error
 	// Inherit serves ranges whose whole tails the node has, and whose mark is saved.
 	Inherit(context.Context, []Tail) error
-	// Carry returns once the node's own log has the tails of ranges that it has inherited. Their giver may then make its will.
-	Carry(context.Context, []Burden) error
+	// Carry returns once the node's own log has, or names, the tails of ranges that it has inherited. Their giver may then make its will.
+	Carry(context.Context, Estate) error
 	// Settled returns once the lease of a range lags no mark of the node's.
 	Settled(context.Context, keyspace.Range) error
 	// Adopt serves ranges whose leases have been swapped to the node, or resolve to it.
@@ -76,8 +76,8 @@ func (e *Engine) Bequeath(ctx context.Context, b Bequest) error { return e.heir.
 func (e *Engine) Inherit(_ context.Context, tails []Tail) error { return e.heir.inherit(tails) }
 
 // Carry implements Peer.
-func (e *Engine) Carry(ctx context.Context, burdens []Burden) error {
-	return e.heir.carry(ctx, burdens)
+func (e *Engine) Carry(ctx context.Context, estate Estate) error {
+	return e.heir.carry(ctx, estate)
 }
 
 // Settled implements Peer.

@@ -16,7 +16,8 @@ const (
 // rewriter stores the held leases that lag wills, so that they stay quick to resolve.
 type rewriter struct {
 	*life
-	table *table
+	table        *table
+	checkpointer *checkpointer
 	// all says that the leader wants no lease to lag, since some process cannot resolve wills.
 	all atomic.Bool
 	// next is when the next lease may be rewritten at leisure. Only rewriteDue uses it.
@@ -34,6 +35,10 @@ func (r *rewriter) rewriteDue() {
 			}
 		}
 		_ = group.Wait() // A failure has stopped the engine.
+		// Nor can such a process read a record that has a loan, as a relay must.
+		if r.checkpointer.journal.Borrows() {
+			_ = r.checkpointer.sweep() // Likewise, or it has left garbage for the janitor.
+		}
 		return
 	}
 	if r.clock.Now() < r.next || r.governor.Yields() {

@@ -6,6 +6,7 @@ import (
 
 	"sluice.dev/sluice/internal/base/bucket"
 	"sluice.dev/sluice/internal/base/clock"
+	"sluice.dev/sluice/internal/engine/nodelog"
 	"sluice.dev/sluice/internal/protocol/lease"
 )
 
@@ -40,17 +41,51 @@ func (t *table) mayCarry() bool {
 	return !t.willBegun
 }
 
-// carriedBy reports whether the heir of closed holdings has said in time that its own log has their tails.
-func (g *giver) carriedBy(heir lease.Node, holdings []*holding) bool {
+// lendPatience is how long a giver waits for a trim to end. It then lends nothing, and its heir saves the whole tails.
+const lendPatience = time.Second
+
+// tryWill reports false if the heir of closed holdings has not carried their tails. No will is then made.
+func (g *giver) tryWill(heir lease.Node, holdings []*holding, closed map[*holding]*lease.Record, lends bool) (bool, error) {
 	_ = clock.Sleep(g.ctx, g.clock, settleLull) // The call sees the end too.
+	estate, trimAgain := g.estateOf(holdings, lends)
+	// Safeguard: no trim between a loan and its will.
+	defer trimAgain()
+	// Safeguard: a will that follows the heir's carrying.
+	if !g.carriedBy(heir, holdings, estate) {
+		return false, nil
+	}
+	return true, g.makeWill(heir, holdings, closed, estate.Loans)
+}
+
+// estateOf keeps the log from being trimmed until trimAgain is called, so that the record goes on naming what is lent.
+func (g *giver) estateOf(holdings []*holding, lends bool) (estate Estate, trimAgain func()) {
+	leases := make([]lease.Lease, len(holdings))
+	for i, h := range holdings {
+		leases[i] = h.lease().Value
+	}
+	ctx, cancel := clock.WithTimeout(g.ctx, g.clock, lendPatience)
+	defer cancel()
+	var trimmed uint64
+	if trimAgain = func() {}; lends && g.checkpointer.trimming.Acquire(ctx, 1) == nil {
+		trimAgain = func() { g.checkpointer.trimming.Release(1) }
+		estate.Loans, trimmed = g.journal.Lend(leases)
+		estate.ExactIn = g.checkpointer.sweepIn()
+	}
+	for i, h := range holdings {
+		h.mu.Lock()
+		lent := len(below(h.tail, trimmed))
+		h.mu.Unlock()
+		estate.Burdens = append(estate.Burdens, Burden{tailOf(leases[i]), lent, g.sweeper.dueIn(h)})
+	}
+	return estate, trimAgain
+}
+
+// carriedBy reports whether the heir of closed holdings has said in time that its own log has their tails.
+func (g *giver) carriedBy(heir lease.Node, holdings []*holding, estate Estate) bool {
 	patience := settlePatience + patienceTrips*g.Store.Bucket.Gauge().Slowest() + time.Duration(tailBytesOf(holdings))*bucket.SlowestByte
 	ctx, cancel := clock.WithTimeout(g.ctx, g.clock, patience)
 	defer cancel()
-	burdens := make([]Burden, len(holdings))
-	for i, h := range holdings {
-		burdens[i] = Burden{tailOf(h.lease().Value), g.sweeper.dueIn(h)}
-	}
-	err := g.Dial(heir).Carry(ctx, burdens)
+	err := g.Dial(heir).Carry(ctx, estate)
 	if err != nil && g.ctx.Err() == nil {
 		g.Log.Info("packing the tails, since their heir has not saved them", "heir", heir.Name, "error", err)
 	}
@@ -59,7 +94,7 @@ func (g *giver) carriedBy(heir lease.Node, holdings []*holding) bool {
 
 // makeWill settles closed holdings whose heir has carried their tails. Their leases' ETags stay valid, so from
 // here on only their ended tenures keep this node from swapping them.
-func (g *giver) makeWill(heir lease.Node, holdings []*holding, closed map[*holding]*lease.Record) error {
+func (g *giver) makeWill(heir lease.Node, holdings []*holding, closed map[*holding]*lease.Record, loans []nodelog.Loan) error {
 	will := &lease.Will{Heir: heir, Ranges: lease.Tenures{}}
 	for _, h := range holdings {
 		will.Ranges[h.span] = lease.Tenure{Epoch: h.epoch, Age: closed[h].Value.Age}
@@ -73,7 +108,7 @@ func (g *giver) makeWill(heir lease.Node, holdings []*holding, closed map[*holdi
 		}
 		leases = append(leases, resolved)
 	}
-	if err := g.journal.MakeWill(will); err != nil {
+	if err := g.journal.MakeWill(will, loans); err != nil {
 		return err
 	}
 	// The heir is told first: this node may exit once it has forgotten them. An heir that is not told reads the will.

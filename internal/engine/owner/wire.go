@@ -59,8 +59,8 @@ func (r remotePeer) Inherit(ctx context.Context, tails []Tail) error {
 	return rpc.Command(ctx, r.client, r.addr, "/peer/inherit", tails)
 }
 
-func (r remotePeer) Carry(ctx context.Context, burdens []Burden) error {
-	return rpc.Command(ctx, r.client, r.addr, "/peer/carry", burdens)
+func (r remotePeer) Carry(ctx context.Context, estate Estate) error {
+	return rpc.Command(ctx, r.client, r.addr, "/peer/carry", estate)
 }
 
 func (r remotePeer) Settled(ctx context.Context, span keyspace.Range) error {

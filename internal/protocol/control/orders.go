@@ -154,6 +154,8 @@ type HandoffOrder struct {
 	RollsBack bool `json:"rollsBack,omitempty"`
 	// MayWill says that every process which reads the fleet's leases resolves wills.
 	MayWill bool `json:"mayWill,omitempty"`
+	// Purging says that no tail object may be lent. A purge does not flush the nodes that start after its erasure.
+	Purging bool `json:"purging,omitempty"`
 }
 
 // AcquireOrder goes to the node that is to serve Ranges.

@@ -100,8 +100,8 @@ func (n Node) Inherit(ctx context.Context, tails []owner.Tail) error {
 }
 
 // Carry implements owner.Peer.
-func (n Node) Carry(ctx context.Context, burdens []owner.Burden) error {
-	return command(ctx, n, "carry", burdens, (*owner.Engine).Carry)
+func (n Node) Carry(ctx context.Context, estate owner.Estate) error {
+	return command(ctx, n, "carry", estate, (*owner.Engine).Carry)
 }
 
 // Settled implements owner.Peer.

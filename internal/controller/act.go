@@ -195,7 +195,11 @@ func (r *runner) nodeCall(o observe.Order) call {
 		}
 		newest := r.known.Record.Newest()
 		rollsBack := newest.RollbackTo != 0 && n.Release != newest.Number && o.Moves[0].To.Release == newest.Number
-		return with(r.link(n).Handoff, control.HandoffOrder{Order: head, Moves: o.Moves, RollsBack: rollsBack, MayWill: r.wills == allResolveWills})
+		return with(r.link(n).Handoff, control.HandoffOrder{
+			Order: head, Moves: o.Moves, RollsBack: rollsBack, MayWill: r.wills == allResolveWills,
+			// Safeguard: no loan during a purge.
+			Purging: r.known.Record.Purges.UnderWay,
+		})
 	case action.Acquire:
 		return r.acquire(o, n, r.known.Node(n.For), o.Ranges)
 	case action.Split:

@@ -79,7 +79,7 @@ const (
 	ReadLog
 	// Save stores Waited.
 	Save
-	// DeleteStrays has the logs deleted whose nodes the controller does not know.
+	// DeleteStrays has the logs deleted whose nodes the controller does not know. The tail objects of Nodes may stay.
 	DeleteStrays
 	// Scrub has the host Target erase the lines about Intents from its nodes' output, and delete the files of Nodes.
 	Scrub

@@ -13,7 +13,6 @@ import (
 	"sluice.dev/sluice/internal/base/record"
 	"sluice.dev/sluice/internal/engine/nodelog"
 	"sluice.dev/sluice/internal/engine/owner"
-	"sluice.dev/sluice/internal/engine/patch"
 	"sluice.dev/sluice/internal/protocol/control"
 	"sluice.dev/sluice/internal/protocol/keyspace"
 	"sluice.dev/sluice/internal/protocol/lease"
@@ -123,15 +122,16 @@ func TestALoanOutlivesEitherSide(t *testing.T) {
 			s.Run(10 * time.Minute)
 			s.failOver(s.b, lentWrites)
 		},
-		"the giver is flushed while its heir is asked": func(s *script) {
-			s.once(s.a, "carry", "", late(time.Second))
-			s.bequeath(s.a, s.b)
-			s.Run(200 * time.Millisecond)
-			flushed := background(func() error { return s.a.engine.Flush(s.a.Context()) })
+		"the giver is told to end its loans while its heir is asked": func(s *script) {
+			s.will(s.a, s.b)
+			s.retire(s.a)
+			s.once(s.b, "carry", "", late(time.Second))
+			s.bequeath(s.b, s.c)
+			s.Run(100 * time.Millisecond)
+			s.orderLoansEnded(s.b)
 			s.Run(3 * time.Second)
-			s.must(s.wait(flushed))
-			s.expectLease(s.b, 1)
-			s.failOver(s.b, lentWrites)
+			s.expectLease(s.c, 2)
+			s.failOver(s.c, lentWrites)
 		},
 		"the heir drops the loan, and both die before the will": func(s *script) {
 			s.lose(s.a, "PUT", "nodes/a")
@@ -223,11 +223,11 @@ func (s *script) offerAgain(heir *node, loans []nodelog.Loan) {
 func TestALoanGivesNoCommitThatIsInAPack(t *testing.T) {
 	halves := keyspace.Level(1)
 	ofX := keyspace.At(keyspace.HashOf("x"), 1)
+	// An erasure packs its range first.
 	packX := func(s *script, n *node) {
-		s.must(s.wait(background(func() error {
-			big := patch.Patch{Size: 4000, Extents: []patch.Extent{{Data: make([]byte, 4000)}}}
-			return s.commitTo(n.Context(), n.engine, cellIn(ofX), big)
-		})))
+		s.say(n, cellIn(ofX), "passing")
+		s.say(n, cellIn(ofX), "")
+		s.must(s.wait(background(func() error { return n.engine.Erase(n.Context(), cellIn(ofX)) })))
 	}
 	for name, scene := range map[string]func(*script) *node{
 		"the giver has packed one range": func(s *script) *node {
@@ -254,13 +254,13 @@ func TestALoanGivesNoCommitThatIsInAPack(t *testing.T) {
 		},
 	} {
 		t.Run(name, func(t *testing.T) {
-			playTuned(t, func(s *simulation) {
-				s.tuning.PackBytes, s.tuning.KeptBytes, s.tuning.PackAge, s.tuning.SendRate = 1<<20, 1<<20, time.Hour, 1<<20
-				s.tuning.CheckpointSlots, s.tuning.SweepGrace, s.tuning.LoggedBytes = 20, 15*time.Second, 3000
-			}, func(s *script) {
+			playWilled(t, func(s *script) {
 				s.split(s.a, 0)
 				s.say(s.a, cellIn(ofX^1), "stays in a tail")
-				s.writeMany(s.a, lentWrites)
+				// The commit that makes a cell may be applied again without harm.
+				s.writeMany(s.a, 1)
+				packX(s, s.a)
+				s.writeMany(s.a, lentWrites-1)
 				s.Run(time.Second)
 				holder := scene(s)
 				if s.Run(time.Second); len(s.recordOf(holder).Borrowed) == 0 || len(s.keys("packs/")) == 0 {
@@ -301,6 +301,14 @@ func TestALostLoanIsDamageUntilItIsPutBack(t *testing.T) {
 	})
 }
 
+func (s *script) orderLoansEnded(borrower *node) {
+	s.t.Helper()
+	s.must(s.wait(s.order(borrower, func(n remote.Node, o control.Order) error {
+		_, err := n.Report(s.client.Context(), control.ReportOrder{Order: o, RewriteLeases: true})
+		return err
+	})))
+}
+
 func (s *script) rewriteFor(lost *node) pending {
 	return background(func() error {
 		return nodelog.RewriteLeases(s.client.Context(), s.storeFor(s.client), lost.Name, whole)
@@ -317,10 +325,7 @@ func TestLoansEndForProcessesThatKnowNone(t *testing.T) {
 	}
 	for name, end := range map[string]func(*script){
 		"by the borrower": func(s *script) {
-			s.must(s.wait(s.order(s.b, func(n remote.Node, o control.Order) error {
-				_, err := n.Report(s.client.Context(), control.ReportOrder{Order: o, RewriteLeases: true})
-				return err
-			})))
+			s.orderLoansEnded(s.b)
 			s.Run(time.Second)
 		},
 		"for a lost borrower": func(s *script) { s.must(s.wait(s.rewriteFor(s.b))) },

@@ -47,6 +47,7 @@ func BenchmarkAWill(b *testing.B) {
 				succeed(0, saved.Wait(ctx))
 			}
 		}
+		succeed(0, giver.Flush(ctx)) // As after any checkpoint, the commits are in a tail object.
 		runtime.GC()
 		b.StartTimer()
 		used -= processorTime()

@@ -40,7 +40,7 @@
 // heir's log are kept, and the heir does not pack, split or hand on the range.
 //
 // A giver of all its ranges makes a will instead, if the leader allows. The heir first carries the tails: it saves them in
-// its own log, under lease.CarriedSlot. The giver then swaps the will into its record, which only works while that is open.
+// its own log, under lease.CarriedSlot, but for those in the giver's tail objects, which its record borrows. The giver then swaps the will into its record, which only works while that is open.
 // The leases stay as they are, and their ETags with them. So a giver makes a will or packs, never both, and a fencer heeds the
 // will in the record that it froze. A grant starts the position after the carried slot. journal/wills.md has the invariants.
 //

@@ -46,7 +46,7 @@ The benchmark has no TLS and no network, which a real upload pays for each byte.
 
 ## Not moving the bytes
 
-None of these is built or modelled. The numbers are those of [the invariants](wills.md#the-invariants-and-their-mutants). The heir needs the tails in its memory whatever the store has, so all keep the streaming.
+[A form of A was built later](borrowed-tails.md). None was built or modelled when we weighed them. The numbers are those of [the invariants](wills.md#the-invariants-and-their-mutants). The heir needs the tails in its memory whatever the store has, so all keep the streaming.
 
 | option | invariants | purges | store requests for each node |
 | --- | --- | --- | --- |

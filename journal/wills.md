@@ -22,7 +22,7 @@ The first four were only studied or prototyped.
 Say A gives all its ranges to B.
 
 1. As before, A closes the ranges and saves a mark. B serves.
-2. B **carries** the inherited commits: one trim saves them as a tail object of its own log, under its epoch, in slot 0. That slot never has other commits.
+2. B **carries** the inherited commits: one trim saves them as a tail object of its own log, under its epoch, in slot 0. That slot never has other commits. It now [borrows](borrowed-tails.md) those that are in A's tail objects.
 3. Told so, A swaps its **will** into its record: B, and each range with the epoch that ends.
 4. Told so, B may pack, split and hand on. A may retire.
 

@@ -12,10 +12,11 @@ import (
 // transactions, between which the app may use the tables. The zero value has not begun.
 type Cleaning struct {
 	phase cleaningPhase
-	// indexes and rtrees have the tables that are left. The first of them may be under way.
-	indexes, rtrees []string
-	rewriting       bool
-	lastNode        int64
+	// indexes, rtrees and vectors have the tables that are left. The first of them may be under way.
+	indexes, rtrees, vectors []string
+	rewriting                bool
+	// lastNode is also the last list of a vector index.
+	lastNode int64
 }
 
 type cleaningPhase uint8
@@ -32,25 +33,31 @@ func (p Cleaning) Done() bool { return p.phase == done }
 // After returns the progress once the transaction of a step from p has ended with next and err. It passes over a corrupt table.
 // An app can corrupt an index, by telling FTS5 of a deletion with the wrong text, and that must not hold up the rest.
 func (p Cleaning) After(next Cleaning, err error) (Cleaning, error) {
-	if IsCorrupt(err) && len(p.indexes)+len(p.rtrees) > 0 {
+	if IsCorrupt(err) && len(p.indexes)+len(p.rtrees)+len(p.vectors) > 0 {
 		return p.nextTable(), nil
 	}
 	return next, err
 }
 
 func (p Cleaning) nextTable() Cleaning {
-	if len(p.indexes) > 0 {
-		return Cleaning{phase: underWay, indexes: p.indexes[1:], rtrees: p.rtrees}
+	switch {
+	case len(p.indexes) > 0:
+		return Cleaning{phase: underWay, indexes: p.indexes[1:], rtrees: p.rtrees, vectors: p.vectors}
+	case len(p.rtrees) > 0:
+		return Cleaning{phase: underWay, rtrees: p.rtrees[1:], vectors: p.vectors}
 	}
-	return Cleaning{phase: underWay, rtrees: p.rtrees[1:]}
+	return Cleaning{phase: underWay, vectors: p.vectors[1:]}
 }
 
 // isStale reports whether the table whose turn it is has been dropped or renamed.
-func (p Cleaning) isStale(indexes, rtrees []string) bool {
-	if len(p.indexes) > 0 {
+func (p Cleaning) isStale(indexes, rtrees, vectors []string) bool {
+	switch {
+	case len(p.indexes) > 0:
 		return !slices.Contains(indexes, p.indexes[0])
+	case len(p.rtrees) > 0:
+		return !slices.Contains(rtrees, p.rtrees[0])
 	}
-	return len(p.rtrees) > 0 && !slices.Contains(rtrees, p.rtrees[0])
+	return len(p.vectors) > 0 && !slices.Contains(vectors, p.vectors[0])
 }
 
 // Clean takes the next step, which must be all of the session's work. The result holds once the session is committed.
@@ -78,15 +85,16 @@ func (s *Session) Clean(p Cleaning) (next Cleaning, err error) {
 func (p Cleaning) step(c *conn) (Cleaning, error) {
 	indexes, err := c.virtualTablesWith("_idx", "_config")
 	rtrees, listing := c.virtualTablesWith("_node", "_parent")
-	if err := errors.Join(err, listing); err != nil {
+	vectors, seeking := c.vectorTables()
+	if err := errors.Join(err, listing, seeking); err != nil {
 		return p, err
 	}
 	var more bool
 	switch {
-	case p.phase == notBegun, p.isStale(indexes, rtrees):
+	case p.phase == notBegun, p.isStale(indexes, rtrees, vectors):
 		indexes, err = c.owning(indexes, "_data")
 		rtrees, listing = c.owning(rtrees, "_node")
-		return Cleaning{phase: underWay, indexes: indexes, rtrees: rtrees}, errors.Join(err, listing)
+		return Cleaning{phase: underWay, indexes: indexes, rtrees: rtrees, vectors: vectors}, errors.Join(err, listing)
 	case len(p.indexes) > 0 && p.rewriting:
 		more, err = ftsIndex{c, p.indexes[0]}.continueRewrite()
 	case len(p.indexes) > 0:
@@ -94,6 +102,8 @@ func (p Cleaning) step(c *conn) (Cleaning, error) {
 		p.rewriting = true
 	case len(p.rtrees) > 0:
 		p.lastNode, more, err = c.clearRtreeNodes(p.rtrees[0], p.lastNode)
+	case len(p.vectors) > 0:
+		p.lastNode, more, err = c.compactVectorList(p.vectors[0], p.lastNode)
 	default:
 		return Cleaning{phase: done}, nil
 	}

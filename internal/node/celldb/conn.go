@@ -29,6 +29,8 @@ type conn struct {
 	layout *layout
 	// relocatable says that SQLite has the relocatableVersion.
 	relocatable bool
+	// hasVectors is from loadVectors.
+	hasVectors bool
 	// virtualQuery is the one of runOnVirtual that system has.
 	virtualQuery string
 	// The two caches are apart because a statement is authorized only when it is compiled.

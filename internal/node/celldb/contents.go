@@ -1,6 +1,7 @@
 package celldb
 
 import (
+	"cmp"
 	"encoding/binary"
 	"strings"
 
@@ -18,13 +19,14 @@ type Columns map[string][]string
 func (s *Session) Columns() (Columns, error) {
 	all := Columns{}
 	return all, s.use(func(c *conn) error {
-		return c.run(`SELECT t.name, c.name FROM pragma_table_list t, pragma_table_info(t.name, 'main') c
+		err := c.run(`SELECT t.name, c.name FROM pragma_table_list t, pragma_table_info(t.name, 'main') c
 			WHERE t.schema = 'main' AND t.name NOT GLOB 'sqlite_*' AND t.name NOT GLOB '`+reservedPrefix+`*'
 			AND (t.type = 'table' OR t.type = 'shadow' AND (t.name GLOB '*_content' OR t.name GLOB '*_docsize'))`,
 			func(row *sqlite3.Stmt) bool {
 				all[row.ColumnText(0)] = append(all[row.ColumnText(0)], row.ColumnText(1))
 				return true
 			})
+		return cmp.Or(err, c.showVectorsByRows(all))
 	})
 }
 

@@ -44,6 +44,9 @@ func (s *Session) asOperator(ctx context.Context, text string, f func(*sqlite3.S
 				return err
 			}
 		}
+		if err := c.loadVectorsFor(text); err != nil {
+			return err
+		}
 		statement, tail, err := c.raw.Prepare(text)
 		if err != nil {
 			return err

@@ -147,6 +147,9 @@ func (c *conn) objection(statement string, tables []insertTarget) string {
 	if len(migration.StatementsOf(statement)) != 1 || strings.Contains(statement, ";") {
 		return "it is no single statement on rows"
 	}
+	if err := c.loadVectorsFor(statement); err != nil {
+		return err.Error()
+	}
 	compiled, _, err := c.raw.Prepare(statement)
 	if err != nil {
 		return strings.TrimPrefix(err.Error(), "sqlite3: SQL logic error: ")

@@ -29,6 +29,8 @@ type layout struct {
 	optionTables []string
 	// unsized says that some full-text index has columnsize=0.
 	unsized bool
+	// namesVectors says that the schema needs vec1.
+	namesVectors bool
 }
 
 // blueprint is a schema without its places in a file.
@@ -76,7 +78,8 @@ func (c *conn) survey(h *header) (*layout, error) {
 	for _, index := range virtualWith(rows, optionsSuffix) {
 		l.optionTables = append(l.optionTables, index+optionsSuffix)
 	}
-	if b.settings, err = c.settings(rows); err == nil && !analyzed {
+	l.namesVectors = slices.ContainsFunc(rows, schemaRow.namesVectors)
+	if b.settings, err = c.settings(rows); err == nil && !analyzed && !hasVectorTable(rows) {
 		l.stamp.schema = fingerprintOf(rows, l.cookie, b.settings)
 	}
 	slices.SortStableFunc(rows, func(a, b schemaRow) int { return cmp.Compare(a.group(), b.group()) })
@@ -174,6 +177,9 @@ func (s *Session) takeLayout(c *conn, l *layout) error {
 	}
 	if s.layout, c.layout = l, l; l != nil {
 		c.policy.optionTables = l.optionTables
+	}
+	if l != nil && l.namesVectors || l == nil && s.content.size > 0 {
+		return c.loadVectors()
 	}
 	return nil
 }

@@ -49,6 +49,9 @@ func (s *Session) checkSize(c *conn, before baseline) error {
 	if !s.nearLimit() || c.raw.TxnState("") != sqlite3.TXN_WRITE {
 		return nil
 	}
+	if err := c.flushVectors(); err != nil {
+		return err
+	}
 	refusal := s.checkPages(c, before.space)
 	if !s.mayHaveVirtualTables(c) {
 		return refusal

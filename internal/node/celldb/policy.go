@@ -99,7 +99,7 @@ func (p *policy) authorize(action sqlite3.AuthorizerActionCode, first, second, s
 	}
 	p.namedUserVersion = p.namedUserVersion || action == sqlite3.AUTH_PRAGMA && strings.EqualFold(first, "user_version")
 	// Making any TEMP object inserts into the temp schema's table.
-	if action == sqlite3.AUTH_INSERT && schema == "temp" || action == sqlite3.AUTH_PRAGMA || action == sqlite3.AUTH_ANALYZE {
+	if action == sqlite3.AUTH_INSERT && schema == "temp" || action == sqlite3.AUTH_PRAGMA || action == sqlite3.AUTH_ANALYZE || trainsVectors(action, second) {
 		p.tainted = true
 	}
 	return sqlite3.AUTH_OK
@@ -122,6 +122,8 @@ func refusal(action sqlite3.AuthorizerActionCode, first, second string) string {
 		return "Sluice begins and ends the transaction; use a SAVEPOINT to undo a part of it"
 	case action == sqlite3.AUTH_ATTACH || action == sqlite3.AUTH_DETACH:
 		return "a cell has one database"
+	case action == sqlite3.AUTH_FUNCTION && strings.EqualFold(second, vectorConfig):
+		return noVectorConfig
 	case action == sqlite3.AUTH_PRAGMA:
 		name := strings.ToLower(first)
 		if !slices.Contains(harmlessPragmas, name) && (second != "" || !slices.Contains(readablePragmas, name)) {

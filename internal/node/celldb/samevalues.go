@@ -111,7 +111,7 @@ func (c *conn) valueSets(upkeep Upkeep) (map[string]valueSet, error) {
 			sets[name] = valueSet{from: `(SELECT * FROM ` + set.from + ` WHERE NOT (` + condition + `))`, order: `ORDER BY 1`, columns: map[string]string{"*": ""}}
 		}
 	}
-	return sets, cmp.Or(err, c.readIndexesByWords(sets), c.readTreesByEntries(sets))
+	return sets, cmp.Or(err, c.readIndexesByWords(sets), c.readTreesByEntries(sets), c.readVectorsByRows(sets))
 }
 
 const rowID = `_rowid_`

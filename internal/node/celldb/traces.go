@@ -9,7 +9,7 @@ import (
 	"github.com/ncruces/go-sqlite3"
 )
 
-// Virtual tables keep traces of deleted rows in tables of their own: FTS5 their words, and R*Tree their coordinates. A commit that
+// Virtual tables keep traces of deleted rows in tables of their own: FTS5 their words, R*Tree their coordinates and vec1 their vectors. A commit that
 // deletes such a row notes in the file's header when the traces are to be removed. That takes a rewrite of the index, so it is
 // done once for many deletions. See journal/deleted-words.md.
 
@@ -110,7 +110,7 @@ var shadowSuffixes = []string{"_content", "_data", "_docsize", "_node", "_parent
 
 // hear goes by names. A table of the app's with such a name only costs a needless Cleaning.
 func (w *deletionWatch) hear(action sqlite3.AuthorizerActionCode, _, table string, _ int64) {
-	w.deleted = w.deleted || action == sqlite3.AUTH_DELETE && (strings.HasSuffix(table, "_docsize") || strings.HasSuffix(table, "_rowid"))
+	w.deleted = w.deleted || action == sqlite3.AUTH_DELETE && (strings.HasSuffix(table, "_docsize") || strings.HasSuffix(table, "_rowid") || strings.HasSuffix(table, "_base"))
 	w.indexed = w.indexed || strings.HasSuffix(table, "_data")
 	if action != sqlite3.AUTH_DELETE {
 		w.added.note(table)

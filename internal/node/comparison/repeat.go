@@ -111,7 +111,7 @@ func (r results) canLag() bool {
 // isUnrepeated reports whether some runs have shown nothing of an event, since the old release no longer does what it did when that was real.
 func (s *sample) isUnrepeated(all results, seen compare.Observation) bool {
 	old := all[0]
-	if s.served == "" || !s.served.Works() || seen.Skip.SaysNothing() || seen.Skip == compare.NeedsNetwork || len(seen.Differing()) > 0 {
+	if s.served == "" || !s.served.Works() || seen.Skip.SaysNothing() || seen.Skip == compare.NeedsNetwork || seen.Skip == compare.Detached || len(seen.Differing()) > 0 {
 		return false
 	}
 	// Safeguard: a write that now does nothing is no trial.

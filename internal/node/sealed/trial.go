@@ -70,6 +70,8 @@ func (s *server) performAt(ctx context.Context, t Trial, pace *pace) (result Res
 	switch void, isVoid := errors.AsType[kernel.VoidError](err); {
 	case errors.Is(void.Cause, question.ErrTranscriptFull):
 		result.Outcome = compare.Outcome{Skip: compare.AsksTooMuch}
+	case errors.Is(void.Cause, request.ErrDetached):
+		result.Outcome = compare.Outcome{Skip: compare.Detached}
 	case err != nil && errors.Is(context.Cause(ctx), errUnanswered):
 		result.Outcome = compare.Outcome{Ending: compare.Fails, ReachedOut: true}
 	case isVoid, errors.Is(err, sched.ErrOverloaded):

@@ -48,6 +48,7 @@ type Skip string
 // The reasons. The last five leave out only a part.
 const (
 	NeedsNetwork   Skip = "it needs the network"
+	Detached       Skip = "it is served detached"
 	FailsAnyway    Skip = "the old release fails too"
 	FailsSealed    Skip = "it fails only when it is sealed"
 	OutOfDate      Skip = "the old release now refuses it too"

@@ -89,6 +89,11 @@ func (r Runs) CompareButWording(words Words, usage Usage) (o Observation) {
 		o.differs(Spot{"sqlite.bytes", MoreWork}, "", "")
 		return o
 	}
+	if r.New.Skip == Detached && cmp.Or(r.Old.Skip, r.Again.Skip) == "" { // The request loses its transaction and its retries, and is never tried again.
+		o.Compared = true
+		o.differs(Spot{"detached", Value}, "", "")
+		return o
+	}
 	if o.Skip = cmp.Or(r.Old.Skip, r.New.Skip, r.Again.Skip); o.Skip != "" {
 		return o
 	}

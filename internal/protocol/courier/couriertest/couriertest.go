@@ -136,6 +136,8 @@ type Node struct {
 	lease.Node
 	*Listener
 	Server *link.Server
+	// Mux takes the node's other calls.
+	Mux *http.ServeMux
 }
 
 // Node starts a node that no route names yet.
@@ -143,7 +145,7 @@ func (w *Fleets) Node(fleet, name string, s Script) *Node {
 	mux := http.NewServeMux()
 	server := link.Mount(mux, s, link.Limits{BodyBytes: BodyLimit, MemoryBytes: 256 << 20})
 	listener := w.Serve(cluster.Nodes(fleet), mux)
-	return &Node{lease.Node{Name: name, Addr: listener.Addr().String(), Release: 1}, listener, server}
+	return &Node{lease.Node{Name: name, Addr: listener.Addr().String(), Release: 1}, listener, server, mux}
 }
 
 // Holder publishes a new node as the holder of all of "notes".

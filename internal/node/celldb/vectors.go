@@ -1,0 +1,169 @@
+package celldb
+
+import (
+	"cmp"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"math"
+	"slices"
+	"strings"
+
+	"github.com/ncruces/go-sqlite3"
+	"github.com/ncruces/go-sqlite3/ext/vec1"
+)
+
+// This file has what Sluice knows of vec1, SQLite's vector search. See journal/vector-search.md.
+
+// vectorModule also begins the name of each of its functions.
+const vectorModule = "vec1"
+
+// vectorConfig sets a default for the whole connection, which other cells use next.
+const vectorConfig, noVectorConfig = "vec1_config", `vec1_config would outlast the transaction: give a search its options, as in '{"k": 100, "nprobe": 0.1}'`
+
+// trainsVectors picks out a call that leaves its connection with tens of megabytes, however little it has read.
+func trainsVectors(action sqlite3.AuthorizerActionCode, function string) bool {
+	return action == sqlite3.AUTH_FUNCTION && strings.EqualFold(function, "vec1_train")
+}
+
+// loadVectors gives the connection the module, which only apps that name it pay for.
+func (c *conn) loadVectors() error {
+	if c.hasVectors {
+		return nil
+	}
+	c.hasVectors = true
+	return vec1.Register(c.raw)
+}
+
+// loadVectorsFor precedes the compiling of any SQL that is not Sluice's own.
+func (c *conn) loadVectorsFor(text string) error {
+	if c.hasVectors || !mentions(text, vectorModule) {
+		return nil
+	}
+	return c.loadVectors()
+}
+
+func (r schemaRow) namesVectors() bool { return mentions(r.sql, vectorModule) }
+
+// hasVectorTable reports whether a cell must have its schema parsed for each session. Such a table keeps its model in memory,
+// and goes only by how often it was rebuilt to tell whether that is the file's.
+func hasVectorTable(rows []schemaRow) bool {
+	return slices.ContainsFunc(rows, func(r schemaRow) bool { return r.isVirtual() && r.namesVectors() })
+}
+
+// vectorTables lists the cell's. SQLite takes the tables in which they keep their data for the app's own.
+func (c *conn) vectorTables() (names []string, err error) {
+	if !c.hasVectors {
+		return nil, nil
+	}
+	err = c.run(`SELECT name FROM sqlite_schema AS v WHERE type = 'table' AND rootpage = 0 AND sql LIKE '%USING%vec1%'
+		AND (SELECT count(*) FROM sqlite_schema WHERE type = 'table' AND name IN (v.name || '_base', v.name || '_model')) = 2`, func(row *sqlite3.Stmt) bool {
+		names = append(names, row.ColumnText(0))
+		return true
+	})
+	return names, err
+}
+
+// A vector table's rows are in the tables with vectorData, in a layout that depends on the order of the writes. Those with vectorSettings say how it is indexed.
+var vectorData, vectorSettings = []string{"_base", "_idx", "_meta"}, []string{optionsSuffix, "_model"}
+
+// readVectorsByRows replaces the tables that hold each vector table's rows with that table itself.
+func (c *conn) readVectorsByRows(sets map[string]valueSet) error {
+	tables, err := c.vectorTables()
+	for _, name := range tables {
+		for _, suffix := range vectorData {
+			delete(sets, name+suffix)
+		}
+		for _, suffix := range vectorSettings {
+			settings := sets[name+suffix]
+			settings.isSettings = true
+			sets[name+suffix] = settings
+		}
+		sets[name] = valueSet{from: `main.` + sqlite3.QuoteIdentifier(name), columns: map[string]string{rowID: "", "*": ""}}
+	}
+	return err
+}
+
+// showVectorsByRows does the same for Columns. It leaves out the model, since training is random.
+func (c *conn) showVectorsByRows(all Columns) error {
+	tables, err := c.vectorTables()
+	for _, name := range tables {
+		for _, suffix := range slices.Concat(vectorData, vectorSettings) {
+			delete(all, name+suffix)
+		}
+		columns, listing := c.columnsOf(name)
+		all[name], err = append([]string{"rowid"}, columns...), cmp.Or(err, listing)
+	}
+	return err
+}
+
+// flushVectors has vector tables write the entries of their indexes that they hold in memory.
+func (c *conn) flushVectors() error {
+	if tables, err := c.vectorTables(); len(tables) == 0 {
+		return err
+	}
+	return c.flushVirtualTables()
+}
+
+// A list of an index begins with its flags, its number of entries and how many of those are deleted, as big-endian words. Their rowids follow.
+const (
+	listHeaderBytes = 12
+	listOfWideIDs   = 0x01
+)
+
+var errBadList = fmt.Errorf("%w: a list of a vector index has no live row", sqlite3.CORRUPT)
+
+// compactVectorList removes the deleted entries from one list of an index. vec1 only marks such an entry, and compacts a list when
+// a deletion finds a fifth of it marked. So this overstates that count, and has one of the list's rows written again.
+func (c *conn) compactVectorList(table string, after int64) (last int64, more bool, _ error) {
+	lists := `main.` + sqlite3.QuoteIdentifier(table+"_idx")
+	var list []byte
+	err := c.runOnVirtual(fmt.Sprintf(`SELECT id, val FROM %s WHERE id > %d AND substr(val, 9, 4) != x'00000000' ORDER BY id LIMIT 1`, lists, after),
+		func(row *sqlite3.Stmt) bool {
+			last, list = row.ColumnInt64(0), row.ColumnBlob(1, nil)
+			return false
+		})
+	if err != nil || list == nil {
+		return after, false, err
+	}
+	row, found := liveRowOf(list)
+	if !found {
+		return last, false, errBadList
+	}
+	blob, err := c.raw.OpenBlob("main", table+"_idx", "val", last, true)
+	if err != nil {
+		return last, false, err
+	}
+	_, seeking := blob.Seek(8, 0)
+	_, writing := blob.Write(binary.BigEndian.AppendUint32(nil, binary.BigEndian.Uint32(list[4:])-1))
+	columns, listing := c.columnsOf(table)
+	if err := errors.Join(seeking, writing, blob.Close(), listing); err != nil {
+		return last, false, err
+	}
+	vector := sqlite3.QuoteIdentifier(columns[0])
+	return last, true, c.raw.Exec(fmt.Sprintf(`UPDATE main.%s SET %s = %[2]s WHERE rowid = %d`, sqlite3.QuoteIdentifier(table), vector, row))
+}
+
+// liveRowOf returns the rowid of an entry that is not deleted.
+func liveRowOf(list []byte) (rowid int64, found bool) {
+	if len(list) < listHeaderBytes {
+		return 0, false
+	}
+	wide, ids := binary.BigEndian.Uint32(list)&listOfWideIDs != 0, list[listHeaderBytes:]
+	for range binary.BigEndian.Uint32(list[4:]) {
+		switch {
+		case wide && len(ids) >= 8:
+			rowid, ids = int64(binary.BigEndian.Uint64(ids)), ids[8:]
+			found = rowid != 0
+		case !wide && len(ids) >= 4:
+			rowid, ids = int64(binary.BigEndian.Uint32(ids)), ids[4:]
+			found = rowid != math.MaxUint32
+		default:
+			return 0, false
+		}
+		if found {
+			break
+		}
+	}
+	return rowid, found
+}

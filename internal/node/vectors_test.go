@@ -95,9 +95,10 @@ func TestAPurgeErasesVectors(t *testing.T) {
 			t.Fatal("the store does not show the vector")
 		}
 		send(w, "/purge", "")
-		for w.PurgeRound() {
-			time.Sleep(time.Second)
-		}
+		w.PurgeRound()
+		time.Sleep(2 * link.IDLifetime)
+		w.PurgeRound()
+		time.Sleep(time.Minute)
 		w.ExpectGone(marker)
 	})
 }

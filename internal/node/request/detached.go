@@ -52,6 +52,11 @@ func (q *Attempt) Kept() *Attempt {
 func (q *Attempt) BeginDetached(ctx context.Context, k *kernel.Live, join func(*kernel.Call) context.Context) (reply.Answer, error) {
 	q.key, q.held = keyOf(q.Request, q.program.App.Has(app.OnAdmit), q.caller), k.Scheduler.Memory.Reserve()
 	defer q.held.Release()
+	if gone, proof, err := q.AnswerIfFenced(ctx, k); err != nil {
+		return reply.Answer{}, err
+	} else if gone.Status != 0 {
+		return gone, kernel.ProveForApp(ctx, proof)
+	}
 	records := q.Retried || q.keyed()
 	a, proof, err := kernel.Commit(ctx, k, sched.Request, q.Cell, kernel.Job[reply.Answer]{
 		Arrived: time.Now(), Expires: q.Expires, Blind: !records,
@@ -68,7 +73,7 @@ func (q *Attempt) BeginDetached(ctx context.Context, k *kernel.Live, join func(*
 	case records:
 		return a, kernel.ProveForApp(ctx, proof)
 	}
-	// It has read nothing, so it waits for no write. But a node that has lost the cell may be of an older release than its clients have seen.
+	// The app gets nothing of the cell, so it waits for no write. But a node that has lost the cell may be of an older release than its clients have seen.
 	if q.stamp, err = k.StampHeld(ctx, q.Cell); err != nil {
 		return reply.Answer{}, k.Refusal(err)
 	}

@@ -62,7 +62,7 @@ func (r *running) hasMoved() bool {
 
 // explain says so if a transaction has had no effect because its cell has moved.
 func (r *running) explain(err error) error {
-	if r.hasMoved() || kernel.IsMoved(err) {
+	if fenced, _ := errors.AsType[kernel.FencedError](err); r.hasMoved() || kernel.IsMoved(err) || fenced.HasMoved() {
 		return fmt.Errorf("%w (%w)", app.ErrMoved, err)
 	}
 	return err

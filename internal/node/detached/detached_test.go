@@ -11,7 +11,11 @@ import (
 	"testing"
 
 	"sluice.dev/sluice"
+	"sluice.dev/sluice/internal/node/celldb/fencedb"
+	"sluice.dev/sluice/internal/node/kernel"
 	. "sluice.dev/sluice/internal/node/nodetest"
+	"sluice.dev/sluice/internal/node/sched"
+	"sluice.dev/sluice/internal/protocol/cellmove"
 	"sluice.dev/sluice/internal/protocol/launch"
 	"sluice.dev/sluice/internal/protocol/link"
 )
@@ -187,4 +191,23 @@ func TestACellHasOnlyItsShareOfDetachedRequests(t *testing.T) {
 	}
 	want(t, w.Detach(w.Request("b", "/d")).Rest(), "200")
 	w.Expect(w.Request("a", "/add"), "200 n=1")
+}
+
+func TestACellThatHasLeftItsClusterServesNoDetachedRequest(t *testing.T) {
+	left := make(chan struct{})
+	app := serving(func(w http.ResponseWriter, r *http.Request) {
+		say(w, "begun")
+		<-left
+		fmt.Fprint(w, errors.Is(add(r.Context()), sluice.ErrMoved))
+	})
+	w := NewWorld(t, app)
+	w.Expect(w.Request("a", "/add"), "200 n=1")
+	d := w.Detach(w.Request("a", "/d"))
+	want(t, d.Part(), "begun")
+	Must(kernel.Transact(t.Context(), w.Kernel, sched.Request, "a", kernel.Job[bool]{Run: func(c *kernel.Call) (bool, error) {
+		return true, fencedb.Of(c.DB).SetFence(cellmove.Fence{Phase: cellmove.Left, Move: "m"})
+	}}))
+	close(left)
+	want(t, d.Rest(), "200 true")
+	want(t, w.Detach(w.Request("a", "/d")).Rest(), "410")
 }

@@ -10,6 +10,7 @@ Once in each set, each route's sample runs again in all three processes, with th
 Only the first one's outcome is compared. What differs then, and did not alone, is a `race`. It has the usual repeats, and is confirmed in fresh processes.
 
 It costs three trials of two events for each route, within the tenth of a round that sequences already had. `TestARouteIsRunBesideAnotherCellsRequest` has a release that shares a variable, and one that guards it with a lock.
+None of the development set's 11 harmless releases was held, in one run.
 
 | other option | why not |
 | --- | --- |

@@ -79,3 +79,5 @@ In a rollout of 32 nodes on 16 hosts, most holders sampled for 1.25 s and some f
 - Weighing memory takes up to 450 ms in every set, though one would do.
 - The leader hears of an early end at the next poll, which is up to 270 ms later with 180 nodes and 1 s with 1,000. Asking sooner would add polls just when a starved fleet can least bear them.
 - The fetch of the program is paced for its first 200 ms, and holders wait up to 500 ms for their successors. Both guard busy hosts, and were left.
+- By its constants alone, the sampling cannot reach 1.3 s. It takes 1.25 s for the part that is not past, and 0.75 s more on hosts that are not idle. With the wait for successors and one poll, that is up to 2.8 s of the 3.4.
+  To gain more than a poll, holders would have to keep all five seconds, and spend them as their successors start. That was not tried.

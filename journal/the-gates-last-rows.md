@@ -14,6 +14,9 @@ If a sample fails in both releases even so, the cache may come from another serv
 
 Fresh processes that confirm a difference get no such time. If they are cold the difference stands, so that errs towards a wait.
 
+A dry run reported `errors`, since only a rollout's trial knew of warm-ups. A holder now tells its own with its failures. If that can explain them all, it pauses for twice as long, and rehearses once more.
+`TestAnAppThatFailsWhileItWarmsUpPassesADryRunUnlessItGoesOnFailing` has both parts on real processes. A cache that needs the network was tried only in the planner's test.
+
 ## Letters (half of K2.11)
 
 [Counting only a letter's first try](bug-fix-blamed-for-old-letters.md) still blamed a fix for letters that a bad release had posted and never tried. That entry took the exact rule to need a new column.

@@ -45,6 +45,9 @@ func Start(k *kernel.Live, client *rpc.Client, ask question.Source) *Service {
 // Obey follows what an order for a report says of rehearsals, and returns what that report is to say.
 func (svc *Service) Obey(order control.ReportOrder) (control.Schema, *control.Rehearsal) {
 	schema, found := svc.blank.report(), svc.director.obey(svc, order.Rehearsal)
+	if found != nil && len(found.Failures) > 0 {
+		found.WarmUp = svc.kernel.Evidence.WarmUp()
+	}
 	if order.Inspect {
 		svc.inspector.order(svc)
 	}

@@ -78,6 +78,8 @@ type Rehearsal struct {
 	Failures []Failure `json:"failures,omitempty"`
 	// RandomRuns counts the further runs of requests whose failures did not repeat.
 	RandomRuns RandomRuns `json:"tosses,omitzero"`
+	// WarmUp is the holder's own, as in its evidence. It comes with Failures.
+	WarmUp time.Duration `json:"warmUp,omitempty"`
 	// Suspects were being tried when a node of the release died, which may have been chance. Each
 	// is tried again, alone, on the next To. It becomes a failure if that dies too.
 	Suspects []Failure `json:"suspects,omitempty"`

@@ -30,6 +30,8 @@ type State struct {
 	Comparison comparison.Memo
 	// finished has the last report of each holder that has rehearsed all that it held then.
 	finished map[string]*control.Report
+	// cold has the holders whose requests have failed as a warm-up would explain.
+	cold map[string]warmUp
 	// refused has the routes on which the program has refused what the old release served.
 	refused []fleet.Refused
 	// sampler is the node of a preview whose samples are being compared.
@@ -62,7 +64,7 @@ func Plan(in Input, last State) Output {
 	f, out := in.Fleet, Output{State: last, Orders: in.Orders}
 	d, number := &out.State, f.DryRun.Release.Number
 	if d.ID != f.DryRun.ID {
-		*d = State{ID: f.DryRun.ID, finished: map[string]*control.Report{}}
+		*d = State{ID: f.DryRun.ID, finished: map[string]*control.Report{}, cold: map[string]warmUp{}}
 	}
 	compared := d.Comparison
 	d.Comparison = comparison.Memo{}
@@ -94,13 +96,16 @@ func (d *State) rehearse(m steps.Maker) (all []steps.Step, orders rehearse.Order
 			needs = append(needs, place.Need{Release: number, Source: n, Prefer: n.Host, Why: "for a dry run on the cells of " + n.Name})
 		}
 	}
-	orders, d.finished = rehearse.Orders{}, maps.Clone(d.finished)
+	orders, d.finished, d.cold = rehearse.Orders{}, maps.Clone(d.finished), maps.Clone(d.cold)
 	var first wait.Reason
 	for _, o := range m.Pool.Fill(needs) {
 		s := m.Succession(fleet.ForRollout, o)
 		order, remains := m.Rehearser.StandingOrder(o.Source, number), s.Unready
 		if s.Successor != nil {
 			order, remains = m.Rehearser.DryOrder(rehearse.Pair{Holder: s.Source, Successor: s.Successor})
+			if pause, why := d.awaitWarmUp(m, s.Source, order); pause != nil {
+				order, remains = pause, why
+			}
 		}
 		all, first = append(all, s), cmp.Or(first, remains)
 		if order != nil {
@@ -143,7 +148,7 @@ func (d *State) judge(m steps.Maker) (result fleet.DryRun) {
 	for _, n := range f.Holders {
 		if d.covers(n) {
 			all = append(all, d.finished[n.Name].Rehearsal)
-		} else if found := m.Rehearser.Findings(n, number); found != nil {
+		} else if found := m.Rehearser.Findings(n, number); found != nil && (d.cold[n.Name].over || rehearse.ColdFor(found) == 0) {
 			all = append(all, found)
 		}
 	}

@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"sluice.dev/sluice/internal/controller/plan/wait"
 	"sluice.dev/sluice/internal/protocol/control"
 	"sluice.dev/sluice/internal/protocol/evidence"
 	"sluice.dev/sluice/internal/protocol/fleet"
@@ -14,10 +15,25 @@ import (
 // release's nodes failed at that age too, the requests are rehearsed once more, after that time.
 
 // mayBeCold reports whether that could explain all the failures so far.
-func (p *Planner) mayBeCold(r fleet.Rollout, reports []*control.Rehearsal) (failed bool) {
+func (p *Planner) mayBeCold(r fleet.Rollout, reports []*control.Rehearsal) bool {
 	if r.Reruns > 0 || r.Sampled || r.Steps > 0 || p.f.Trial.WarmUp() == 0 {
 		return false
 	}
+	return failAsIfCold(reports...)
+}
+
+// ColdFor returns how long a dry run's node may yet fail, if a warm-up could explain all that a holder has found. The findings may be nil.
+func ColdFor(found *control.Rehearsal) time.Duration {
+	if found == nil || !failAsIfCold(found) {
+		return 0
+	}
+	return evidence.WarmUpAfter(found.WarmUp)
+}
+
+// WarmingUp is the reason to wait for that.
+func WarmingUp(left time.Duration) wait.Reason { return warmingUp{max(left, 0)} }
+
+func failAsIfCold(reports ...*control.Rehearsal) (failed bool) {
 	for _, found := range reports {
 		if slices.ContainsFunc(found.Failures, func(f control.Failure) bool {
 			return f.Route == "" || f.Fault != control.FaultError && f.Fault != control.FaultHang

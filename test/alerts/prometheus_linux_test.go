@@ -46,9 +46,17 @@ func startPrometheus(t *testing.T, program string, targets []string) prometheus 
 	_, config, _ := strings.Cut(read(t, docsFile), "# prometheus.yml\n")
 	config, _, _ = strings.Cut(config, "```")
 	config = regexp.MustCompile(`targets: \[.*\]`).ReplaceAllString(config, "targets: "+string(testkit.Must(json.Marshal(targets))))
+	p := runPrometheus(t, program, map[string][]byte{"prometheus.yml": hastened(config), "alerts.yaml": hastened(read(t, rulesFile))})
+	await(p, "every target", func() ([]labels, error) { return p.query("up == 1") }, func(up []labels) bool { return len(up) == len(targets) })
+	// It takes five seconds to find its targets, which is long at this speed.
+	p.awaitAlert("SluiceNoLeader", "", false)
+	return p
+}
+
+func runPrometheus(t *testing.T, program string, files map[string][]byte) prometheus {
 	dir := t.TempDir()
-	for name, text := range map[string]string{"prometheus.yml": config, "alerts.yaml": read(t, rulesFile)} {
-		if err := os.WriteFile(filepath.Join(dir, name), hastened(text), 0o600); err != nil {
+	for name, text := range files {
+		if err := os.WriteFile(filepath.Join(dir, name), text, 0o600); err != nil {
 			t.Fatal(err)
 		}
 	}
@@ -65,11 +73,7 @@ func startPrometheus(t *testing.T, program string, targets []string) prometheus 
 			testcluster.ShowEnd(t, "Prometheus", output.String())
 		}
 	})
-	p := prometheus{t, "http://" + addr}
-	await(p, "every target", func() ([]labels, error) { return p.query("up == 1") }, func(up []labels) bool { return len(up) == len(targets) })
-	// It takes five seconds to find its targets, which is long at this speed.
-	p.awaitAlert("SluiceNoLeader", "", false)
-	return p
+	return prometheus{t, "http://" + addr}
 }
 
 // await outlasts the slowest alert.

@@ -35,7 +35,7 @@ export const pageAt = (address) => `${location.protocol}//${address}${location.p
 // destination is the controller that the page is leaving for, if any.
 let destination;
 
-function moveTo(address) {
+export function moveTo(address) {
   destination = address;
   location.replace(`${pageAt(address)}#${onwardFragment()}`);
 }

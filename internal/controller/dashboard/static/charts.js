@@ -45,7 +45,7 @@ const linear = (bars, most) => ({ bottom: 0, top: roundUp(most), place: (value) 
 function logarithmic(bars, most) {
   const top = roundUp(most);
   const bottom = 10 ** Math.floor(Math.log10(Math.min(top / 2, ...bars.map((bar) => bar.low || bar.high))));
-  return { bottom, top, note: ", logarithmic", place: (value) => Math.log(Math.max(value, bottom) / bottom) / Math.log(top / bottom) };
+  return { bottom, top, note: ", log", place: (value) => Math.log(Math.max(value, bottom) / bottom) / Math.log(top / bottom) };
 }
 
 function plot(title, unit, bars, { from, to }, history, scale = linear) {
@@ -80,7 +80,7 @@ export function charts(traffic, seconds, history) {
     h("div.charts", null,
       plot("Requests", "a second", stacked(points.filter((p) => p.requests), (p) => p.requests / (p.to - p.from)), shown, history),
       plot("Failed or refused", `in ${traffic.stepSeconds} s`, stacked(points.filter((p) => p.errors), (p) => p.errors), shown, history),
-      plot("Waits, from p50 to p99", "ms", points.map((p) => ({ ...p, low: p.p50 / 1e6, high: p.p99 / 1e6 })), shown, history, logarithmic)),
+      plot("Waits, p50 to p99", "ms", points.map((p) => ({ ...p, low: p.p50 / 1e6, high: p.p99 / 1e6 })), shown, history, logarithmic)),
     h("p.legend", null, legend, h("span", null, "A dashed line marks where a release began."),
       traffic.since > shown.to - seconds && h("span", null, `Traffic has been counted since ${clock(1000 * traffic.since)}.`)));
 }

@@ -17,7 +17,7 @@ function shareHasRisen(field, now, before) {
 
 const share = (name, field) => ({
   name,
-  text: (r) => (r[field] ? `${(100 * r[field] / r.requests).toPrecision(3)}% (${count(r[field])})` : percent(0)),
+  text: (r) => (r[field] ? `${Number((100 * r[field] / r.requests).toPrecision(3))}% (${count(r[field])})` : percent(0)),
   comparable: (...both) => both.every((r) => r.requests >= fewestRequests),
   hasRisen: (now, before) => shareHasRisen(field, now, before),
 });

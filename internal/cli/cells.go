@@ -46,7 +46,7 @@ func cellCommand(g *globals) *cobra.Command {
 		oneCellCommand(g, "inspect FLEET CELL", "Describe a cell", inspectCell),
 		past.add(query), cellExecCommand(g), past.add(export), load,
 		oneCellCommand(g, "history FLEET CELL", "List the releases that wrote to a cell, and when", showCellHistory),
-		cellRestoreCommand(g), cellDeleteCommand(g),
+		cellRestoreCommand(g), cellMoveCommand(g), cellDeleteCommand(g),
 	)
 }
 

@@ -24,6 +24,9 @@ import (
 // recoveryPatience is how long a repair waits for the ranges of a log that it has given up.
 const recoveryPatience = 3 * time.Minute
 
+// mostHolds is how often a repair begins again because a range has moved.
+const mostHolds = 5
+
 // repaired is the result of `fleet repair`.
 type repaired struct {
 	Fleet string `json:"fleet"`
@@ -108,21 +111,52 @@ func (r *fleetRepair) run(ctx context.Context) error {
 		return nil
 	}
 	r.listed = losses
-	transfer := r.Transfer(r.result.Fleet, survey.ID).AsOf(r.backup.AsOf())
-	for i, loss := range losses {
-		r.note("Giving up %s, of range %s.", strings.Join(loss.Objects, " and "), loss.Range)
-		done, err := transfer.Repair(ctx, loss.Range, loss.Objects, func(w io.Writer) error { return parts[i].Stream(ctx, w) })
+	return r.giveUp(ctx, survey.ID, losses, parts)
+}
+
+// giveUp repairs ranges, once their cells' senders have queued the letters that this costs.
+func (r *fleetRepair) giveUp(ctx context.Context, id string, losses []damage.Loss, parts []backup.Part) error {
+	transfer := r.Transfer(r.result.Fleet, id).AsOf(r.backup.AsOf())
+	for tries := 1; len(losses) > 0; tries++ {
+		holds, err := r.queueLetters(ctx, id, losses)
 		if err != nil {
-			return fmt.Errorf("range %s may not have been repaired, so run this again: %w", loss.Range, err)
+			return fmt.Errorf("%d ranges have not been repaired, since their letters could not be queued again: %w", len(losses), err)
 		}
-		if len(done.Objects) > 0 {
-			r.result.Ranges = append(r.result.Ranges, done)
+		for ; len(losses) > 0; losses, parts, holds = losses[1:], parts[1:], holds[1:] {
+			loss := losses[0]
+			r.note("Giving up %s, of range %s.", strings.Join(loss.Objects, " and "), loss.Range)
+			done, err := transfer.Repair(ctx, loss.Range, loss.Objects, holds[0], func(w io.Writer) error { return parts[0].Stream(ctx, w) })
+			if refusalStatus(err) == damage.ErrHoldLost.Status && tries < mostHolds {
+				break
+			} else if err != nil {
+				return fmt.Errorf("range %s may not have been repaired, so run this again: %w", loss.Range, err)
+			}
+			if len(done.Objects) > 0 {
+				r.result.Ranges = append(r.result.Ranges, done)
+			}
 		}
 	}
 	return nil
 }
 
-// listLetters names the mail that only the states which were given up had sent or had.
+// queueLetters returns the token of each loss's hold on mail.
+func (r *fleetRepair) queueLetters(ctx context.Context, id string, losses []damage.Loss) (holds []string, _ error) {
+	lost := admin.LostLetters{Ref: admin.Ref{Fleet: r.result.Fleet}, Pin: admin.Pin{ID: id}}
+	for _, loss := range losses {
+		held, err := admin.HoldMail.Call(ctx, r.Client, admin.RangeRef{Ref: lost.Ref, Pin: lost.Pin, Range: loss.Range})
+		if err != nil {
+			return nil, err
+		}
+		holds, lost.Setbacks = append(holds, held.Token), append(lost.Setbacks, held.WithBackup(loss, r.backup.AsOf()))
+	}
+	r.note("Queueing again the letters that these cells are about to lose.")
+	defer func(usual time.Duration) { r.Patience = usual }(r.Patience)
+	r.Patience = admin.LongestSurvey
+	_, err := admin.QueueLettersAgain.Call(ctx, r.Client, lost)
+	return holds, err
+}
+
+// listLetters names the mail that only the states which were given up had sent, and any that they had had and no sender could queue again.
 func (r *fleetRepair) listLetters(ctx context.Context) (err error) {
 	var of letters.Subjects
 	for _, loss := range slices.Concat(r.listed, r.result.Ranges) {

@@ -5,6 +5,7 @@ import (
 	"slices"
 	"strings"
 
+	"sluice.dev/sluice/internal/protocol/cellmove"
 	"sluice.dev/sluice/internal/protocol/tracing"
 )
 
@@ -53,7 +54,7 @@ func copyAnswer(to, from http.Header, preview bool) (trailers http.Header) {
 	for name, values := range from {
 		name, late := strings.CutPrefix(name, http.TrailerPrefix)
 		name = http.CanonicalHeaderKey(name)
-		stamp := name == headerError || name == headerNode || name == headerRelease || name == headerReplayed || name == headerTried
+		stamp := name == headerError || name == headerNode || name == headerRelease || name == headerReplayed || name == headerTried || name == cellmove.Header
 		if (late || !stamp) && (withheld(name) || listed(hopByHop, name)) {
 			continue
 		}
@@ -104,6 +105,9 @@ func shareAcrossOrigins(answer http.Header, r *http.Request) {
 	}
 	if answer[allowOrigin] != nil && answer[headerTried] != nil {
 		answer.Add("Access-Control-Expose-Headers", headerTried)
+	}
+	if answer[cellmove.Header] != nil {
+		answer.Add("Access-Control-Expose-Headers", cellmove.Header)
 	}
 	if answer[headerMarkedEnd] != nil {
 		answer.Add("Access-Control-Expose-Headers", headerMarkedEnd)

@@ -68,7 +68,7 @@ func TestARepairThatIsInterruptedLosesNothingOfItsBackup(t *testing.T) {
 	}
 }
 
-func TestARepairNamesTheLettersThatItHasCost(t *testing.T) {
+func TestARepairDeliversLostLettersAgainAndNamesExtraOnes(t *testing.T) {
 	l := startLab(t, testcluster.LabOptions{Hosts: 2})
 	l.Apply(settings(2, noWatch))
 	l.Run("deploy", notes, build(t, "./test/e2e/testdata/payments", ""), "--wait")
@@ -94,9 +94,13 @@ func TestARepairNamesTheLettersThatItHasCost(t *testing.T) {
 	wantFailure(t, l, key, "fleet", "letters", notes)
 	for _, command := range [][]string{{"fleet", "repair", notes, "--yes"}, {"fleet", "letters", notes, "bob"}, {"fleet", "letters", notes}} {
 		said := l.Run(command...)
-		if strings.Count(said, " letter ") != 2 || !strings.Contains(said, `missing: 1 letter from "alice" to`) || !strings.Contains(said, `to "carol"`) {
+		if strings.Count(said, " letter ") != 1 || !strings.Contains(said, "extra: 1 letter") || !strings.Contains(said, `to "carol"`) {
 			t.Errorf("%v says %s", command, said)
 		}
 		logf(t, "%v says %s", command, said)
+	}
+	pay("alice", "bob", "z")
+	if got := l.Do(testcluster.Request{Fleet: notes, Method: http.MethodGet, Path: "/bob/got"}); got.Body != "x z" {
+		t.Errorf("bob has had %+v", got)
 	}
 }

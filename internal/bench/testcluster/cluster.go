@@ -51,14 +51,28 @@ func StartOn(t testing.TB, coreCount int, o rig.Options) *Cluster {
 	o.Dir, o.Hosts = t.TempDir(), cmp.Or(o.Hosts, 2)
 	c := attachOn(t, coreCount)
 	c.options = o
+	c.start()
+	return c
+}
+
+// Beside starts a second cluster of one host, on the same cores.
+func (c *Cluster) Beside() *Cluster {
+	c.t.Helper()
+	other := &Cluster{t: c.t, client: c.client, launch: c.launch, options: rig.Options{Sluice: c.options.Sluice, Dir: c.t.TempDir(), Hosts: 1}}
+	other.start()
+	return other
+}
+
+// start has the cluster run until the test ends.
+func (c *Cluster) start() {
+	c.t.Helper()
 	c.up()
-	t.Cleanup(func() {
+	c.t.Cleanup(func() {
 		c.stop()
-		if t.Failed() {
-			dumpLogs(t, o.Dir)
+		if c.t.Failed() {
+			dumpLogs(c.t, c.options.Dir)
 		}
 	})
-	return c
 }
 
 // attach waits for a turn, and returns a cluster that has no processes yet.

@@ -11,6 +11,8 @@ import (
 
 const compareLettersPath = "/v1/letters/compare"
 
+var errSlowSenders = fleet.ConflictError("some cells' nodes did not read them in time: see `sluice status`")
+
 // LettersQuery asks for the letters that some cells have no record of, though the other cell has.
 type LettersQuery struct {
 	Ref
@@ -40,11 +42,33 @@ func (s *server) compareLetters(ctx context.Context, q LettersQuery, w io.Writer
 	} else if outdated {
 		return fleet.ConflictError(q.Fleet + " runs a program of an earlier Sluice, which cannot compare letters: rebuild the app, and deploy it")
 	}
-	ctx, cancel := context.WithTimeoutCause(ctx, LongestSurvey, fleet.ConflictError("some cells' nodes did not read them in time: see `sluice status`"))
+	ctx, cancel := context.WithTimeoutCause(ctx, LongestSurvey, errSlowSenders)
 	defer cancel()
 	breaks, err := restores.CompareLetters(ctx, q.Subjects)
 	if err != nil {
 		return err
 	}
 	return writeListing(w, ListingLine{}, nil, restore.ListLetters(breaks))
+}
+
+// LostLetters says which letters a repair is about to cost.
+type LostLetters struct {
+	Ref
+	Pin
+	Setbacks letters.Setbacks `json:"setbacks"`
+}
+
+func (LostLetters) detail() string { return "queues lost letters" }
+
+func (s *server) queueLettersAgain(ctx context.Context, lost LostLetters) (None, error) {
+	_, restores, err := s.restorerOf(lost.Fleet, lost.Pin)
+	if err == nil {
+		_, _, err = s.repairable(ctx, lost.Fleet)
+	}
+	if err != nil {
+		return None{}, err
+	}
+	ctx, cancel := context.WithTimeoutCause(ctx, LongestSurvey, errSlowSenders)
+	defer cancel()
+	return None{}, restores.QueueLettersAgain(ctx, lost.Setbacks)
 }

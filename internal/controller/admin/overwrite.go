@@ -83,6 +83,7 @@ func (s *server) mountOverwrites() {
 		})
 	})
 	serveUpload(s, importPath, acts(Admin, "cell import").orPreviewToken(ownPreview), cellsPatience, parseImport, s.importCell)
+	s.mountMoves()
 }
 
 func (s *server) importCell(ctx context.Context, c cellImport, file io.Reader) error {

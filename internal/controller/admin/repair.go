@@ -14,6 +14,7 @@ import (
 
 	"sluice.dev/sluice/internal/base/bucket"
 	"sluice.dev/sluice/internal/base/record"
+	"sluice.dev/sluice/internal/base/rpc"
 	"sluice.dev/sluice/internal/controller/lostlogs"
 	"sluice.dev/sluice/internal/engine/nodelog"
 	"sluice.dev/sluice/internal/protocol/cellops"
@@ -29,6 +30,9 @@ const (
 	SurveyDamage Endpoint[Ref, DamageSurvey]     = "/v1/repair/survey"
 	GetLoss      Endpoint[RangeRef, damage.Loss] = "/v1/repair/loss"
 	GiveUpLog    Endpoint[LogRef, None]          = "/v1/repair/log"
+	// HoldMail comes before QueueLettersAgain, and that before the repair of a range.
+	HoldMail          Endpoint[RangeRef, damage.MailHold] = "/v1/repair/hold-mail"
+	QueueLettersAgain Endpoint[LostLetters, None]         = "/v1/repair/letters"
 
 	repairRangePath = "/v1/repair/range"
 )
@@ -70,10 +74,10 @@ type rangeRepair struct {
 func (r rangeRepair) detail() string { return "range " + r.Range.String() }
 
 // Repair gives up what a range has lost, and returns that. fill writes a backup's cells of the range as a stream of parcels, again if need be.
-func (t Transfer) Repair(ctx context.Context, span keyspace.Range, objects []string, fill func(io.Writer) error) (loss damage.Loss, _ error) {
+func (t Transfer) Repair(ctx context.Context, span keyspace.Range, objects []string, hold string, fill func(io.Writer) error) (loss damage.Loss, _ error) {
 	var progress headway
 	err := t.client.do(ctx, func(ctx context.Context, addr string) error {
-		answer, err := t.upload(ctx, addr, repairRangePath, damage.Terms{Objects: objects, AsOf: t.asOf}.Query(), span, &progress, fill)
+		answer, err := t.upload(ctx, addr, repairRangePath, damage.Terms{Objects: objects, AsOf: t.asOf, Hold: hold}.Query(), span, &progress, fill)
 		if err != nil {
 			return err
 		}
@@ -92,6 +96,14 @@ func (s *server) mountRepair() {
 		})
 		return loss, err
 	})
+	serve(s, HoldMail, looks(Admin), func(ctx context.Context, r RangeRef) (held damage.MailHold, _ error) {
+		err := s.atRange(ctx, r.Fleet, r.Pin, r.Range, func(ctx context.Context, n cellops.Node) (err error) {
+			held, err = rpc.Call[damage.MailHold](ctx, n.Client, n.Addr, damage.HoldMailPath, r.Range)
+			return err
+		})
+		return held, err
+	})
+	serve(s, QueueLettersAgain, acts(Admin, "fleet repair"), s.queueLettersAgain)
 	serveStream(s, compareLettersPath, touches(Admin, "fleet letters"), s.compareLetters)
 	serve(s, GiveUpLog, acts(Admin, "fleet repair"), s.giveUpLog)
 	parse := func(r *http.Request) rangeRepair {

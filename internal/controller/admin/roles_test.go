@@ -36,6 +36,8 @@ var leastRole = map[string]Role{
 	string(ListCells): Admin, string(InspectCell): Admin, string(QueryCell): Admin, string(ExecCell): Admin,
 	string(deleteCell): Admin, exportPath: Admin, importPath: Admin,
 	string(CellHistory): Admin, string(RestoreCell): Admin, string(BeginRestore): Admin, string(CancelRestore): Admin,
+	string(CheckMove): Admin, string(moveLook): Admin, string(moveOrder): Admin, moveSendPath: Admin, moveTakePath: Admin,
+	string(HoldMail): Admin, string(QueueLettersAgain): Admin,
 	string(Diff): Admin, string(DiffCell): Admin,
 	string(PurgeCell): Admin, string(purgeProgress): Viewer,
 	string(PlanRestore): Admin, string(WatchRestore): Admin, string(Restores): Admin, listPlanPath: Admin, listOutcomePath: Admin, string(PlanUndo): Deployer,

@@ -13,3 +13,10 @@ func (s *Restorer) CompareLetters(ctx context.Context, subjects letters.Subjects
 	defer cancel()
 	return mail.Compare(ctx, s.each(func(string) {}), subjects)
 }
+
+// QueueLettersAgain is mail.QueueAgain likewise.
+func (s *Restorer) QueueLettersAgain(ctx context.Context, setbacks letters.Setbacks) error {
+	ctx, cancel := s.within(ctx)
+	defer cancel()
+	return mail.QueueAgain(ctx, s.each(func(string) {}), setbacks, s.Fleet.Nodes().Stranded)
+}

@@ -82,6 +82,7 @@ func (r *repairer) assess(ctx context.Context, h *holding) (a assessment, _ erro
 	} else if err := r.assessWreck(h, found, wreck, &a); err != nil {
 		return a, err
 	}
+	a.noteDeletions()
 	return a, r.damage.unfenced(ctx)
 }
 
@@ -114,6 +115,9 @@ func (r *repairer) assessWreck(h *holding, found []finding, wreck pack.Wreck, a 
 	}
 	salvaged, keepsHistory := wreck.Salvage(h.span)
 	a.salvaged, a.loss.Whole, a.loss.AllHistory = salvaged, true, !keepsHistory
+	if keepsHistory {
+		a.loss.Merged = a.of.Value.History.Newest.At
+	}
 	names := pack.Cells(wreck.Layers, h.span)
 	slices.Sort(names)
 	for _, name := range names {
@@ -128,7 +132,9 @@ func (r *repairer) assessWreck(h *holding, found []finding, wreck pack.Wreck, a 
 
 // assessLoaded is for a range that knows its cells. If it has been salvaged, they may all have lost writes.
 func (r *repairer) assessLoaded(h *holding, found []finding, wreck pack.Wreck, a *assessment) {
-	a.loss.Whole = h.salvaged.Load()
+	if a.loss.Whole = h.salvaged.Load(); a.loss.Whole {
+		a.loss.Merged = a.of.Value.History.Newest.At
+	}
 	harmed, pasts := map[string]bool{}, map[string]bool{}
 	h.mu.Lock()
 	defer h.mu.Unlock()
@@ -174,6 +180,18 @@ func (r *repairer) leave(a *assessment, name string, all, whole []pack.Piece) {
 	}
 	if len(whole) > 0 {
 		a.left[name] = r.imageOf(whole)
+	}
+}
+
+func (a *assessment) noteDeletions() {
+	for name, left := range a.left {
+		if exists(left) {
+			continue
+		}
+		if a.loss.Deleted == nil {
+			a.loss.Deleted = map[string]int64{}
+		}
+		a.loss.Deleted[name] = left.Stamped
 	}
 }
 

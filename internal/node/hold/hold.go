@@ -18,6 +18,7 @@ var ErrHeld = errors.New("a restore or a backup holds the cell's mail for now")
 // Holds is what the node needs to stop the timers and mail of some cells while they are restored.
 type Holds struct {
 	Restores *Restores
+	Repairs  Repairs
 	pauses   mailPauses
 	clock    clock.Clock
 	// changed is when the set of held cells last changed, by the node's clock. It is nil until then.
@@ -85,6 +86,10 @@ func (h *Holds) NoteArrival(cell string) (done func()) {
 func (h *Holds) MayTake(r *link.Request) error {
 	// Safeguard: a held cell takes no mail.
 	if h.IsHeld(r.Cell) {
+		return ErrHeld
+	}
+	// Safeguard: a cell that awaits its repair takes no mail.
+	if h.Repairs.holds(r.Cell) {
 		return ErrHeld
 	}
 	now, changed := h.clock.Now(), h.changed.Load()

@@ -195,9 +195,6 @@ func (w *Writer) Apply(c *kernel.Call, o Content, present io.ReaderAt) (err erro
 	if o.Wake != 0 && !o.Travels { // A file that has runs has a timer.
 		b.HoldRuns = "the cell was restored or imported"
 	}
-	if o.Wake != 0 { // A file that has runs has a timer.
-		b.HoldRuns = "the cell was restored or imported"
-	}
 	if o.OfLoad {
 		b.Load = loadName(o.Key)
 	}

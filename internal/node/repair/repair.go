@@ -2,6 +2,7 @@
 //
 // The engine says which cells have lost writes, and what is left of each. A repair overwrites each of them as the restore of a backup
 // would: with a backup's state, with its last whole one, or with nothing. So its feed hears of it, and its mail begins new runs.
+// Before that, [Server.HoldMail] lets their senders queue again the letters that only the lost states had had.
 package repair
 
 import (
@@ -23,6 +24,7 @@ import (
 	"sluice.dev/sluice/internal/node/celldb"
 	"sluice.dev/sluice/internal/node/celldb/cellfile"
 	"sluice.dev/sluice/internal/node/command"
+	"sluice.dev/sluice/internal/node/hold"
 	"sluice.dev/sluice/internal/node/kernel"
 	"sluice.dev/sluice/internal/node/overwrite"
 	"sluice.dev/sluice/internal/node/sched"
@@ -45,13 +47,14 @@ type Server struct {
 	kernel     *kernel.Live
 	copier     *snapshot.Copier
 	overwriter *overwrite.Writer
+	holds      *hold.Repairs
 	// turn has a value while a repair runs. A second one could otherwise overwrite a cell that the first has opened again.
 	turn chan struct{}
 }
 
 // NewServer returns one that has no order.
-func NewServer(k *kernel.Live, copier *snapshot.Copier, overwriter *overwrite.Writer) *Server {
-	return &Server{k, copier, overwriter, make(chan struct{}, 1)}
+func NewServer(k *kernel.Live, copier *snapshot.Copier, overwriter *overwrite.Writer, holds *hold.Holds) *Server {
+	return &Server{k, copier, overwriter, &holds.Repairs, make(chan struct{}, 1)}
 }
 
 // Mount serves the orders of repairs.
@@ -60,6 +63,10 @@ func (s *Server) Mount(mux *http.ServeMux) {
 	rpc.Handle(mux, damage.LossPath, func(ctx context.Context, span keyspace.Range) (damage.Loss, error) {
 		loss, err := s.Loss(ctx, span)
 		return loss, forOperator(err)
+	})
+	rpc.Handle(mux, damage.HoldMailPath, func(ctx context.Context, span keyspace.Range) (damage.MailHold, error) {
+		held, err := s.HoldMail(ctx, span)
+		return held, forOperator(err)
 	})
 	command.MountStream(mux, damage.RepairPath, func(w http.ResponseWriter, r *http.Request) error {
 		span, terms := damage.ParseTerms(r.URL.Query())
@@ -118,6 +125,9 @@ func (s *Server) Repair(ctx context.Context, span keyspace.Range, terms damage.T
 	if err != nil {
 		return damage.Loss{}, err
 	}
+	if err := s.checkHold(begun.Loss(), terms.Hold); err != nil {
+		return damage.Loss{}, err
+	}
 	j := &job{Server: s, Repair: begun, fromBackup: map[string]bool{}}
 	if j.loss, j.purges, err = s.withPurges(ctx, begun.Loss()); err != nil {
 		return damage.Loss{}, err
@@ -140,6 +150,7 @@ func (s *Server) Repair(ctx context.Context, span keyspace.Range, terms damage.T
 	if err := rest.Wait(); err != nil {
 		return damage.Loss{}, err
 	}
+	s.holds.Release(span)
 	return j.outcome(), begun.Finish(ctx)
 }
 

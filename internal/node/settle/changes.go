@@ -45,6 +45,8 @@ type round struct {
 	held  []keyspace.Range
 	// damaged has those of held whose cells are not known.
 	damaged cellops.Damaged
+	// forRepair says that the order is no restore's, and needs none of its holds.
+	forRepair bool
 }
 
 // Settler carries out a node's part in setting mail right after a restore.
@@ -70,6 +72,7 @@ func (st *Settler) Mount(mux *http.ServeMux) {
 	rpc.Handle(mux, letters.SettlePath, st.Settle)
 	rpc.Handle(mux, letters.ClaimsPath, st.Claims)
 	rpc.Handle(mux, letters.CheckPath, st.Check)
+	rpc.Handle(mux, letters.AgainPath, st.Again)
 }
 
 // Changes says how a restore changes what its cells have sent and had.

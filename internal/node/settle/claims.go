@@ -31,36 +31,43 @@ func (st *Settler) Check(ctx context.Context, o letters.CheckOrder) ([]letters.B
 	return inRound(ctx, st, letters.Scope{Range: o.Range, Preview: true}, func(p *round) ([]letters.Break, error) { return p.check(ctx, o.Claims) })
 }
 
-func (p *round) claims(ctx context.Context, o letters.ClaimsOrder) (answer letters.ClaimsAnswer, _ error) {
-	if !slices.ContainsFunc(p.held, func(span keyspace.Range) bool { return span.Covers(o.Range) }) {
-		return answer, &engine.MovedError{}
-	}
-	if answer.Damage = p.damaged[o.Range]; answer.Damage != "" {
-		return answer, nil
-	}
-	names := slices.DeleteFunc(slices.Sorted(maps.Values(p.names)), func(name string) bool { return name <= o.After })
-	began, isSubject := time.Now(), o.Subjects.Matcher()
+func (p *round) claims(ctx context.Context, o letters.ClaimsOrder) (answer letters.ClaimsAnswer, err error) {
+	answer.Damage = p.damaged[o.Range]
+	isSubject, isFull := o.Subjects.Matcher(), func() bool { return len(answer.Claims) >= maxChangeEntries }
 	var mu sync.Mutex
+	answer.Next, err = p.eachInPage(ctx, o.After, isFull, func(ctx context.Context, name string) error {
+		witness := letters.End{Cell: cellops.IDOf(name), Name: name}
+		ledger, err := p.ledgerAt(ctx, name, cellops.Point{})
+		mu.Lock()
+		defer mu.Unlock()
+		if err != nil {
+			answer.Unread = append(answer.Unread, witness)
+			return restore.UnlessUnreadable(err)
+		}
+		answer.Claims = append(answer.Claims, ledger.Claims(witness, isSubject)...)
+		return nil
+	})
+	return answer, err
+}
+
+// eachInPage visits the range's cells whose names sort above after, several at once. If it stops
+// because the page is full or its time is up, it returns the last name. A range whose cells are not known has none.
+func (p *round) eachInPage(ctx context.Context, after string, isFull func() bool, visit func(context.Context, string) error) (last string, _ error) {
+	if !slices.ContainsFunc(p.held, func(span keyspace.Range) bool { return span.Covers(p.Range) }) {
+		return "", &engine.MovedError{}
+	}
+	names := slices.DeleteFunc(slices.Sorted(maps.Values(p.names)), func(name string) bool { return name <= after })
+	began := time.Now()
 	for some := range slices.Chunk(names, parallelLedgers) {
 		err := eachCell(ctx, some, cellops.IDOf, func(ctx context.Context, _ int, one []string) error {
 			p.settler.pace.GiveWay(ctx)
-			witness := letters.End{Cell: cellops.IDOf(one[0]), Name: one[0]}
-			ledger, err := p.ledgerAt(ctx, witness.Name, cellops.Point{})
-			mu.Lock()
-			defer mu.Unlock()
-			if err != nil {
-				answer.Unread = append(answer.Unread, witness)
-				return restore.UnlessUnreadable(err)
-			}
-			answer.Claims = append(answer.Claims, ledger.Claims(witness, isSubject)...)
-			return nil
+			return visit(ctx, one[0])
 		})
-		if err != nil || len(answer.Claims) >= maxChangeEntries || time.Since(began) >= claimsTime {
-			answer.Next = some[len(some)-1]
-			return answer, err
+		if err != nil || isFull() || time.Since(began) >= claimsTime {
+			return some[len(some)-1], err
 		}
 	}
-	return answer, nil
+	return "", nil
 }
 
 // check passes over a subject that is damaged, which has been found as a witness.

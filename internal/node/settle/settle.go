@@ -159,7 +159,7 @@ func (s *sender) open(ctx context.Context, to letters.End) (account, error) {
 // inTurn runs one of the sender's transactions, and leaves the wait for the store until its last.
 func inTurn[T any](ctx context.Context, s *sender, run func(*kernel.Call) (T, error)) (T, error) {
 	result, proof, err := kernel.Commit(ctx, s.settler.kernel, sched.Background, s.cell, kernel.Job[T]{Run: func(c *kernel.Call) (none T, _ error) {
-		if !s.Preview && !s.settler.holds.Restores.HoldsFor(s.Restore) {
+		if !s.Preview && !s.forRepair && !s.settler.holds.Restores.HoldsFor(s.Restore) {
 			return none, hold.ErrRestoreOver
 		}
 		return run(c)

@@ -33,6 +33,10 @@ type Loss struct {
 	// Cells has those that may lose writes, and Pasts names those that lose only some of their history. Both are in order.
 	Cells []Cell   `json:"cells,omitempty"`
 	Pasts []string `json:"pasts,omitempty"`
+	// Deleted has, for each cell whose last whole state is that of its deletion, the Unix second of that. Merged is
+	// the second up to which a Whole range has lost nothing, if that is known. Only the holder needs them.
+	Deleted map[string]int64 `json:"-"`
+	Merged  int64            `json:"-"`
 }
 
 // Find returns the place of a cell in Cells, or where it belongs.
@@ -59,18 +63,20 @@ type Terms struct {
 	Objects []string
 	// AsOf is the Unix second in which the backup began, if one comes with the order.
 	AsOf int64
+	// Hold, unless empty, is the token of a MailHold that must still be in force.
+	Hold string
 }
 
 // Query puts the terms in a URL.
 func (t Terms) Query() url.Values {
-	return url.Values{"object": t.Objects, "asOf": {strconv.FormatInt(t.AsOf, 10)}}
+	return url.Values{"object": t.Objects, "asOf": {strconv.FormatInt(t.AsOf, 10)}, "hold": {t.Hold}}
 }
 
 // ParseTerms undoes Query, and finds the range that the caller has added to it.
 func ParseTerms(query url.Values) (keyspace.Range, Terms) {
 	span, _ := strconv.ParseUint(query.Get("range"), 10, 64) // Zero is no range.
 	asOf, _ := strconv.ParseInt(query.Get("asOf"), 10, 64)
-	return keyspace.Range(span), Terms{query["object"], asOf}
+	return keyspace.Range(span), Terms{query["object"], asOf, query.Get("hold")}
 }
 
 // Ranges lists the damaged ones that a node holds.

@@ -18,10 +18,6 @@ import (
 // cannot find, as in a stranded range or on a node of 0.5.0, is left to each recipient's letters.Hidden.
 func (r rounds) askSenders(ctx context.Context, recipients []letters.End, stranded cellops.Damaged) (all []letters.SentSince, _ error) {
 	var mu sync.Mutex
-	served := func(span keyspace.Range) bool {
-		_, _, within := keyspace.Lookup(stranded, span.First(), span.Depth())
-		return !within
-	}
 	note := func(sent []letters.SentSince) error {
 		mu.Lock()
 		defer mu.Unlock()
@@ -31,7 +27,7 @@ func (r rounds) askSenders(ctx context.Context, recipients []letters.End, strand
 		return nil
 	}
 	for some := range slices.Chunk(recipients, maxLocated) {
-		err := r.each(ctx, served, func(ctx context.Context, node cellops.Node, span keyspace.Range) error {
+		err := r.each(ctx, outside(stranded), func(ctx context.Context, node cellops.Node, span keyspace.Range) error {
 			order := letters.SendersOrder{Scope: r.scope, Recipients: some}
 			for order.Range = span; ; {
 				answer, err := rpc.Call[letters.SendersAnswer](ctx, node.Client, node.Addr, letters.SendersPath, order)

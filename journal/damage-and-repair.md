@@ -104,13 +104,37 @@ So what is owed is the sender's path, less what it had delivered when the target
 A second reader (a model) tried this on real processes, with a corrupt pack for each of two cells and twelve senders. Each letter came once and in order.
 `TestARestoreListsACellWhoseMailDamageHides` now asks for more than it did, and `TestEachSenderOfADamagedCellIsSettledWithOnce` has the leader's round.
 
+## A repair delivers them again
+
+We had thought that this takes a restore's saved plan and holds, since no letter may reach a cell between its overwriting and the settling. It takes neither if the settling comes first.
+
+| option | why not |
+| --- | --- |
+| Settle afterwards, under a restore's hold | The plan names cells, must outlast a leader, and holds mail until someone runs the command again. |
+| A mark in each repaired cell, which refuses mail until it is settled | A cell that has left no trace gets no mark. |
+| Deliver the lost letters late | It breaks the order, and a cell knows only the last letter of each run. |
+| **Queue them before the cell is overwritten** | Chosen. A damaged cell takes no mail, so they wait in front. The queues are all that is saved. |
+
+The senders need not know what the cell's remaining state has had. They queue all that they have delivered since 5 s before its time, and the cell skips what it has. So the step is safe to repeat, and harmless if the pack is put back after all.
+The time matters only for a cell that was deleted, and has forgotten its senders:
+
+| the cell | gets letters again from |
+| --- | --- |
+| has a whole state, or a backup's | that state's time |
+| is known to be deleted, or was purged | then |
+| has left no trace, in a range whose last merge is sound | that merge, which would have had it |
+| has nothing left otherwise | as far back as its senders' histories go. An earlier deletion is then among the writes that it has lost. |
+
+**A wrong guess.** A damaged cell can take mail, if the letter needs none of its lost blocks. It would acknowledge the queued letters as repeats, and then lose them. So its node holds its mail, in memory, from before the senders are asked.
+The repair carries that hold's token, and begins again if the range has moved. Each sender voids the receipts that are on their way before it is read.
+
+It reads every cell twice, since the letters that are left are still named afterwards. Those are the ones of a sender that is deleted or damaged too, or whose history no longer has them.
+A damaged sender's letters could be found in its own last whole state. They would have to be queued in the very commit that overwrites it, with its recipient still closed, and that is what is left of K1.10.
+
 ## What was planned and not done
 
 **Refusing `cell delete` and `cell import --replace` on a damaged cell.** The manual of 0.5.0 tells operators to use them, and they now give nothing up: the old packs stay until they are put back, are repaired or have expired. So they still work.
 The checks in `Content.doubt` stay too. They also guard a file that SQLite cannot open, which is no damage of the store, and which no record lists.
-
-**Delivering lost letters again after a repair.** A repair [names them](#naming-the-letters), and delivers only those that still wait in their senders. To put the others back in order, no letter may reach the cell between its overwriting and the settling,
-and that takes a restore's saved plan and holds, across a change of leader. That is what is left of K1.10.
 
 **Putting a pack back from a warm copy.** Only the holder's own disk is used. A warm copy helps if a node on its host takes the range.
 
@@ -135,7 +159,7 @@ Until it is put back or repaired, a range cannot merge. Its history does not exp
 
 ## Tests
 
-`damage_test.go`, `putback_test.go` and `repair_test.go` in `engine/owner`, `node/repair`, `TestOnlyDamageThatIsFirstMetInARolloutHoldsIt`, and on real processes `repair_test.go` and `midrepair_test.go` in `test/faults`.
+`damage_test.go`, `putback_test.go` and `repair_test.go` in `engine/owner`, `node/repair` with its `again_test.go`, `TestOnlyDamageThatIsFirstMetInARolloutHoldsIt`, and on real processes `repair_test.go` and `midrepair_test.go` in `test/faults`.
 
 A tester found that [an interrupted repair hid its range](bug-interrupted-repair-hides-its-range.md), and that [a repair undid a purge](bug-repair-undoes-a-purge.md).
 A preview with a damaged log told its clients that its lease could not be trusted, as no lease of a lost preview is. The gateway now names the log first.

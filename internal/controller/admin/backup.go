@@ -230,6 +230,9 @@ func (s *server) mountBackup() {
 		if f, err := s.Controller.Fleet(r.Fleet); err == nil && r.terms.OfLoad && f.LoadKey() != r.terms.Key {
 			return &rpc.Error{Status: http.StatusPreconditionFailed, Message: ErrLoadOver.Error()}
 		}
+		if err := s.checkFences(ctx, r.Fleet); err != nil {
+			return err
+		}
 		return s.atRange(ctx, r.Fleet, r.Pin, r.span, func(ctx context.Context, n cellops.Node) error {
 			return n.WriteCells(ctx, r.terms, parcels)
 		})

@@ -139,6 +139,24 @@ func atMover[T any](ctx context.Context, s *server, c CellRef, call func(context
 	return atHolder(ctx, s, c, call)
 }
 
+// checkFences comes before an import of any kind, with which a node of protocol 6 would overwrite a fence.
+func (s *server) checkFences(ctx context.Context, name string) error {
+	f, err := s.fleetWithCells(ctx, name)
+	if err != nil {
+		return err
+	}
+	if outdated, err := s.Controller.Outdated(name); !outdated || err != nil {
+		return err
+	}
+	switch fenced, err := cellmove.HasSign(ctx, s.dataOf(f.ID)); {
+	case err != nil:
+		return tryAgain(err.Error())
+	case fenced:
+		return fleet.ConflictError(name + " runs a program of an earlier Sluice, which would overwrite a cell that has moved to another fleet: rebuild the app, and deploy it")
+	}
+	return nil
+}
+
 func (s *server) checkMove(ctx context.Context, c MoveCheck) (digest string, _ error) {
 	f, err := s.fleetWithCells(ctx, c.Fleet)
 	if err != nil {

@@ -89,6 +89,8 @@ func (s *server) mountOverwrites() {
 func (s *server) importCell(ctx context.Context, c cellImport, file io.Reader) error {
 	if c.terms.Key == "" {
 		return errNoKey
+	} else if err := s.checkFences(ctx, c.Fleet); err != nil {
+		return err
 	}
 	_, err := atHolder(ctx, s, c.CellRef, func(ctx context.Context, n cellops.Node) (None, error) {
 		terms, err := s.withMigrations(c.terms, c.Fleet)

@@ -64,6 +64,11 @@ func (b *Server) putBackDeleted(ctx context.Context, p cellops.Parcel, terms cel
 	if err != nil {
 		return command.Refuse(http.StatusBadRequest, err)
 	}
+	if p.Fence != "" {
+		if err := cellmove.PutSign(ctx, b.kernel.Engine.FleetStore()); err != nil {
+			return err
+		}
+	}
 	o := overwrite.Content{Fence: fence, File: io.NewSectionReader(nil, 0, 0), Waiting: waiting, Key: terms.Key, OfLoad: terms.OfLoad, Receipt: reply.Overwritten}
 	objection := func(empty bool) error {
 		if empty {

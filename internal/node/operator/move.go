@@ -58,6 +58,11 @@ func (m *Mover) mount(mux *http.ServeMux) {
 
 // Do carries out an order in one transaction.
 func (m *Mover) Do(ctx context.Context, call cellmove.Call) (cellmove.State, error) {
+	if call.Step == cellmove.Freeze {
+		if err := m.putSign(ctx); err != nil {
+			return cellmove.State{}, err
+		}
+	}
 	run := func(c *kernel.Call) (cellmove.State, error) {
 		state, err := stateOf(c)
 		if err != nil {
@@ -79,6 +84,10 @@ func (m *Mover) Do(ctx context.Context, call cellmove.Call) (cellmove.State, err
 		return m.Do(ctx, cellmove.Call{Cell: call.Cell, Order: cellmove.Order{Step: cellmove.Look}})
 	}
 	return state, command.ForOperator(refusal, err, false)
+}
+
+func (m *Mover) putSign(ctx context.Context) error {
+	return command.ForOperator(nil, cellmove.PutSign(ctx, m.kernel.Engine.FleetStore()), false)
 }
 
 // stateOf has the size that the cell had before the call.
@@ -154,6 +163,9 @@ func (m *Mover) frozenFence(ctx context.Context, file io.ReaderAt, size int64, m
 // Take saves a copy as a cell that is Arriving.
 func (m *Mover) Take(ctx context.Context, d cellmove.Delivery, body io.Reader) error {
 	file, err := m.receive(ctx, d, body)
+	if err == nil {
+		err = m.putSign(ctx)
+	}
 	if err != nil {
 		return err
 	}

@@ -118,12 +118,13 @@ func inHalf(half keyspace.Range, count int) (names []string) {
 	return names
 }
 
-// restartHalves is restart for a fleet of two ranges, of which the first loses its last pack if lost is set.
-func restartHalves(w *World, lost bool) {
+// restartHalves is restart for a fleet of two ranges, of which the first loses up to so many of its last packs.
+func restartHalves(w *World, lost int) {
 	ctx, halves := w.T.Context(), keyspace.Root.Halves()
 	Check(w.Handoff(ctx, control.HandoffOrder{Order: control.Order{Target: w.Kernel.Name}, Moves: []control.Move{{Ranges: halves[:]}}}))
-	if packs := Must(lease.Read(ctx, w.FleetStore(), halves[0])).Value.Packs; lost {
-		lose(w)(packs[len(packs)-1].Key())
+	packs := Must(lease.Read(ctx, w.FleetStore(), halves[0])).Value.Packs
+	for _, p := range packs[max(len(packs)-lost, 0):] {
+		lose(w)(p.Key())
 	}
 	w.Start(w.Release())
 	Check(w.Acquire(ctx, control.AcquireOrder{Order: control.Order{Target: w.Kernel.Name}, Ranges: halves[:]}))
@@ -145,12 +146,12 @@ func TestALostPacksLettersReachCellsThatLeftNoTraceButNoneThatWasDeleted(t *test
 			Check(w.Operator.Delete(t.Context(), cellops.Deletion{Cell: cell, Key: "k"}))
 		}
 		time.Sleep(Forgotten)
-		restartHalves(w, false)
+		restartHalves(w, 0)
 		for _, cell := range []string{old, vanished, reborn} {
 			send(w, sender, cell, 2)
 		}
 		time.Sleep(Archived)
-		restartHalves(w, true)
+		restartHalves(w, 1)
 		wantDamaged(w, old)
 		terms := queueAgain(w, halves[0])
 		send(w, sender, vanished, 3)
@@ -159,6 +160,25 @@ func TestALostPacksLettersReachCellsThatLeftNoTraceButNoneThatWasDeleted(t *test
 		for cell, want := range map[string]string{old: "@:1 @:2", vanished: "@:2 @:3", reborn: "@:2", deleted: "", purged: ""} {
 			w.Expect(w.Script(cell, `SELECT replace(coalesce(group_concat(text, ' '), ''), '`+sender+`', '@') FROM log`), "200 "+want+".")
 		}
+	})
+}
+
+func TestARangeThatHasLostEverythingGetsAllItsLettersAgainButAPurgedCells(t *testing.T) {
+	InWorld(t, Mailer(nil), func(t *testing.T, w *World) {
+		halves := keyspace.Root.Halves()
+		names, sender := inHalf(halves[0], 2), inHalf(halves[1], 1)[0]
+		kept, purged := names[0], names[1]
+		Check(w.Split(t.Context(), control.SplitOrder{Order: control.Order{Target: w.Kernel.Name}, Ranges: EveryCell}))
+		send(w, sender, kept, 1)
+		send(w, sender, purged, 1)
+		beginPurge(w, purged)
+		finishPurges(w)
+		send(w, sender, kept, 2)
+		restartHalves(w, 100)
+		wantDamaged(w, kept)
+		Check(repairWith(w, halves[0], queueAgain(w, halves[0])))
+		w.ExpectLog(time.Minute, kept, sender+":1 "+sender+":2")
+		w.ExpectLog(0, purged, "")
 	})
 }
 

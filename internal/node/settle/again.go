@@ -35,7 +35,6 @@ func (st *Settler) Again(ctx context.Context, o letters.AgainOrder) (next string
 
 func (s *sender) sendAgain(ctx context.Context, setbacks letters.Setbacks) error {
 	// A letter whose receipt is on its way then waits, and one whose receipt has been booked is in the ledger.
-	// Safeguard: a receipt from before a repair is void.
 	s.settler.mail.VoidReceipts(s.cell)
 	ledger, err := s.ledgerAt(ctx, s.cell, cellops.Point{})
 	if err != nil {

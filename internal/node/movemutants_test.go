@@ -1,0 +1,21 @@
+package node
+
+import "testing"
+
+func TestAMoveBetweenFleetsFailsWithoutEachSafeguard(t *testing.T) {
+	const behind = "TestWhatStaysBehindIsPurgedAndRefusesForGood"
+	failWithout(t, []removal{
+		{"the app does not run in a fenced cell", "err != nil", "err != nil && false", behind},
+		{"a frozen cell takes no commit", "c.IsFrozen() || c.Overwrites", "false", "TestNoOperatorOverwritesAFence"},
+		{"a fence never expires", "c.DB.BeganFenced()", "false", behind},
+		{"a retry is not told to go elsewhere", "q.Retried", "false", behind},
+	})
+}
+
+func TestARepairLosesLettersWithoutEachSafeguard(t *testing.T) {
+	failWithout(t, []removal{
+		{"a cell that awaits its repair takes no mail", "h.Repairs.holds(r.Cell)", "false", "TestACellThatIsOnlyPartlyDamagedTakesNoLetterBeforeItsRepair"},
+		{"a repair needs its hold on mail to have lasted", `token != ""`, "false", "TestLettersThatOnlyALostStateHadComeAgainOnceAndInOrder"},
+		{"a purged cell's letters do not come again", "max(since, purged)", "max(since, 0*purged)", "TestARangeThatHasLostEverythingGetsAllItsLettersAgainButAPurgedCells"},
+	})
+}

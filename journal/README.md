@@ -263,6 +263,7 @@ when it was written. [The manual](../README.md#documentation) describes the prod
 | [Testing what a restore should do](testing-the-way-back.md) |  |
 | [Backups](backups.md) | [backup-cut](backup-cut.md) |
 | [A backup that is a cut of its mail](backup-cut.md) |  |
+| [A cell moves to another cluster behind a fence in its own bytes](moving-a-cell.md) |  |
 
 ### Erasure
 

@@ -56,12 +56,12 @@ The file goes as it is, and not as an export, which drops keys and mail records 
 | a restore | It fails for a fenced cell. A fence's commits are upkeep, and a restored file loses any fence that it had. |
 | a restore at the new place, to before the arrival | It would delete the only copy, so it fails. The cell records the commit in which it arrived. |
 | a backup | It has the fence of a cell that is gone. A frozen cell is in it as an ordinary one. Restoring an older backup passes over a cell that has left. |
-| `fleet repair` | The cell keeps the fence of its last whole state. |
+| `fleet repair` | The cell keeps the fence of its last whole state. A fence that was only in the lost bytes is lost, as any write is. |
 | a purge | It is refused, since it would lift the fence. `--forget` does that on purpose. |
 | stored samples | The old place's purge removes them. A refused request is no sample, and a rehearsal's copy ignores a fence. |
 | a rollback to a program of 0.5.0 | The cell answers 503. Such a node takes the format for damage, and would let an import overwrite it. So a fleet that has had a fence has a sign in its store, and the leader then refuses it imports and backups' restores. |
 
-A purge or a restore of a fenced cell by a program of 0.5.0 still lifts the fence. To refuse those for the whole fleet would take away the remedy that a rollback is usually followed by.
+A purge or a restore of a fenced cell by a program of 0.5.0 still lifts the fence (MOVE1). To refuse those for the whole fleet would take away the remedy that a rollback is usually followed by.
 
 ## Tests
 

@@ -71,6 +71,9 @@ func (s *server) beginLoad(ctx context.Context, c Change[loadTerms]) (fleet.Load
 	if r := restorer.OfFleet(); r.Running() {
 		return fleet.Load{}, fleet.ConflictError("a restore of " + c.Fleet + " from its history is under way: wait for it, or end it with `sluice fleet restore --cancel`")
 	}
+	if err := s.checkFences(ctx, c.Fleet); err != nil {
+		return fleet.Load{}, err
+	}
 	load := fleet.Load{Backup: c.With.Backup, Key: rand.Text()[:12], Began: s.now()}
 	err = changeLoad(ctx, s, c, func(f fleet.Fleet) (fleet.Fleet, error) {
 		f, err := f.TakeTimes(c.With.FixedTimes)

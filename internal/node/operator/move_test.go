@@ -7,6 +7,7 @@ import (
 	"net/http"
 	"slices"
 	"strings"
+	"sync"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -76,8 +77,8 @@ var mishaps = map[string]func(w *World, call func(context.Context) error){
 	},
 	"its node dies before saving": func(w *World, call func(context.Context) error) {
 		w.Store.Stalled.Store(true)
-		done := make(chan error)
-		go func() { done <- call(w.T.Context()) }()
+		var calling sync.WaitGroup
+		calling.Go(func() { _ = call(w.T.Context()) })
 		time.Sleep(100 * time.Millisecond)
 		told := w.Attempt(w.Request("a", "/read"))
 		time.Sleep(100 * time.Millisecond)
@@ -85,7 +86,7 @@ var mishaps = map[string]func(w *World, call func(context.Context) error){
 		w.Kill()
 		synctest.Wait()
 		w.Store.Stalled.Store(false)
-		<-done
+		calling.Wait()
 		w.Crash()
 		if fence := (MoveEnd{World: w, Cell: "a"}).Look().Fence; before && (<-told).Status == http.StatusGone && !fence.HasMoved() {
 			w.T.Error("a client was sent on by a fence that was not saved")

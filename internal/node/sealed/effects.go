@@ -37,7 +37,7 @@ func (all *effects) add(c *kernel.Call, e app.Effect) error {
 	switch e.Op {
 	case app.Signal, app.SignalTo, app.Go, app.Delete, app.Purge:
 		all.others = append(all.others, e)
-	case app.Mail, app.Emit, app.Send, app.Broadcast, app.CloseSocket, app.Start:
+	case app.Mail, app.Emit, app.Send, app.Broadcast, app.CloseSocket, app.Start, app.StartRun, app.SignalRun, app.CancelRun:
 		if err := all.dropUndone(c); err != nil {
 			return err
 		}
@@ -83,6 +83,12 @@ func (result *Result) noteEffects(standing []app.Effect) (tasks []app.Closure) {
 			result.Closes++
 		case app.Go, app.Start:
 			tasks = append(tasks, e.Closure)
+		case app.StartRun:
+			result.Runs.Started++
+		case app.SignalRun:
+			result.Runs.Signalled++
+		case app.CancelRun:
+			result.Runs.Cancelled++
 		case app.Delete, app.Purge:
 			result.DeletesCell = true
 		}

@@ -109,6 +109,7 @@ func (o Outcome) lines() (all []Line) {
 	}
 	addIf(o.Closes > 0, "sockets", "%d closed", o.Closes)
 	addIf(o.Tasks > 0, "tasks", "%d started", o.Tasks)
+	addIf(o.Runs != RunOrders{}, "runs", "%d started, %d signalled, %d cancelled", o.Runs.Started, o.Runs.Signalled, o.Runs.Cancelled)
 	addIf(o.DeletesCell, "cell", "is deleted")
 	addIf(o.ReachedOut, "network", "is called")
 	addIf(o.Work != Work{}, "sqlite", "%d statements, %d steps", o.Work.Statements, o.Work.Steps)

@@ -55,11 +55,15 @@ type Outcome struct {
 	Sent, Broadcast [][]byte
 	// Tasks counts those that were started, and Closes the sockets that were closed.
 	Tasks, Closes int
+	Runs          RunOrders
 	DeletesCell   bool
 	Work          Work
 	// Calls are those that would have changed something at another service.
 	Calls []Call
 }
+
+// RunOrders counts what an event has asked of its cell's durable runs.
+type RunOrders struct{ Started, Signalled, Cancelled int }
 
 // Call is an HTTP request that the app has tried to send.
 type Call struct {

@@ -52,6 +52,9 @@ func (r Runs) compareWrites(o *Observation, words Words) {
 	each("timers.cancelled", func(run Outcome) any { return r.cancelledTree(run) })
 	wholes("timers.set", func(run Outcome) []any { return wholeTimers(run.Timers) })
 	each("tasks", func(run Outcome) any { return tally(run.Tasks) })
+	each("runs.started", func(run Outcome) any { return tally(run.Runs.Started) })
+	each("runs.signalled", func(run Outcome) any { return tally(run.Runs.Signalled) })
+	each("runs.cancelled", func(run Outcome) any { return tally(run.Runs.Cancelled) })
 	each("sockets.closed", func(run Outcome) any { return tally(run.Closes) })
 	each("cell.deleted", func(run Outcome) any { return run.DeletesCell })
 	w.unordered = false

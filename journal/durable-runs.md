@@ -50,3 +50,22 @@ Other heirs, and a node that was only cut off, still wait for the silence.
 
 `TestRunsThroughRandomMovesAndCrashes` has four runs of eight steps each go through twelve faults, on real engines in virtual time. In six seeds with only rollouts, 72 in all, there were 192 calls for 192 steps.
 In six with 19 crashes, there were 208 calls for 192 steps, and each repeat had its step's key. Every transaction took effect once, and every output was whole.
+
+`TestAgentsInAStockLoop` has 20 agents in the AI SDK's `generateText` loop on real processes, with a deploy, a rollback and a kill each in the middle of every agent's call.
+The deploy and the rollback repeated none of their 40 calls, and the kill repeated its 20, with their keys.
+
+A usual agent was taken to make 100 calls. These are the processor times of a node and its guests for one signal: two firings of the timer, the replay, one transaction and the next wait. Each is the mean of 20,
+on a loaded Xeon of 2.8 GHz, and includes the polls that watched for its end.
+
+| entries | each | TypeScript |
+| --- | --- | --- |
+| 1 | 2 KiB | 22 ms |
+| 100 | 2 KiB | 35 ms |
+| 1,000 | 2 KiB | 161 ms |
+| 9,000 | 1 KB | 1,278 ms |
+
+That is 0.14 ms for each entry, which makes a round trip to the node. Sending the whole journal with the event would spare those, but the rules of a replay would then be written twice.
+In Go, a profile of `BenchmarkReplay` gave 11 ms for 1,000 entries of 2 KiB: 9.5 to read the journal, and 1.4 to replay it.
+
+A rollback to a real program of 0.5.0 was tried once, with two runs that slept and two in a step. That program gave the app no timer or result of theirs, and had no errors.
+All four ended after the next deploy, and each transaction took effect once. In two of those cells a timer of the app's had fired meanwhile.

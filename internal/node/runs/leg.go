@@ -98,10 +98,10 @@ func (l *leg) perform(ctx context.Context, c *kernel.Call) *report {
 	err := c.Notify(running, app.Event{Kind: app.OnRun, Name: l.run.ID, Data: l.input, Closure: app.RunFunction(l.run.Function)})
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	if ctx.Err() == nil && !errors.Is(err, app.ErrProcessLost) {
-		l.endWith(l.outcome(err))
+	if !l.over && ctx.Err() == nil && !errors.Is(err, app.ErrProcessLost) {
+		l.ending = l.outcome(err)
 	}
-	l.endWith(nil)
+	l.over = true
 	return l.ending
 }
 

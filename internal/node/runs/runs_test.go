@@ -46,6 +46,8 @@ func agent(f sluice.RunFunc) App {
 			err = sluice.SignalRun(ctx, "r", "go", body())
 		case "/cancel":
 			err = sluice.CancelRun(ctx, "r")
+		case "/purge":
+			err = sluice.Purge(ctx)
 		case "/resume":
 			err = sluice.ResumeRun(ctx, "r")
 		case "/state":
@@ -228,6 +230,47 @@ func TestACrashRepeatsOnlyTheStepUnderWayAndMarksItsOutput(t *testing.T) {
 		w.ExpectMessages("x", follow(w, 0), 0, chunk(1, "s0"), chunk(2, "a"), chunk(4, "s3"), closed)
 		w.ExpectMessages("x", follow(w, 3), 0, restart(2), chunk(4, "s3"), closed)
 		w.ExpectMessages("x", follow(w, 4), 0, closed)
+	})
+}
+
+func TestAStepGoesOnThroughASplit(t *testing.T) {
+	inWorld(t, func(t *testing.T, w *World, s *service) {
+		post(w, "/start", "step:100 note:end", "200")
+		time.Sleep(time.Second)
+		Check(w.Split(t.Context(), control.SplitOrder{Order: control.Order{Target: w.Kernel.Name}, Ranges: EveryCell}))
+		w.TellTime()
+		w.ExpectLog(100*time.Second, "x", "end@1")
+		s.expectCalls(t, "0@1")
+	})
+}
+
+// The first node is taken for dead, but its step goes on, and ends before the repeat does.
+func TestTheResultOfALegThatWasGivenUpIsRefused(t *testing.T) {
+	inWorld(t, func(t *testing.T, w *World, s *service) {
+		post(w, "/start", "step:20 note:one step:0 note:two", "200")
+		time.Sleep(10 * time.Second)
+		w.Link()
+		w.Crash()
+		w.Link()
+		w.ExpectLog(15*time.Second, "x", "")
+		w.ExpectLog(10*time.Second, "x", "one@1 two@1")
+		s.expectCalls(t, "0@1 0@1 2@1")
+	})
+}
+
+func TestAPurgeEndsARunAndErasesItsJournal(t *testing.T) {
+	inWorld(t, func(t *testing.T, w *World, s *service) {
+		const secret = "write:a-secret-of-the-run"
+		post(w, "/start", secret+" step:50 note:never", "200")
+		if time.Sleep(time.Second); len(w.Stored(secret)) == 0 {
+			t.Fatal("the input is not in the store")
+		}
+		post(w, "/purge", "", "200")
+		time.Sleep(time.Minute)
+		w.PurgeRound()
+		if w.ExpectGone(secret); len(s.seen(&s.aborted)) != 1 || !kernel.IsEmpty(cellops.Info{Bytes: w.BytesOf("x")}) {
+			t.Error("the run has outlasted its cell")
+		}
 	})
 }
 

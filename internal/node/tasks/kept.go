@@ -71,8 +71,13 @@ type Line struct {
 	task   *started
 }
 
-// Send is sluice.Progress. It keeps the part.
-func (l *Line) Send(part []byte) error { return l.task.send(l.ctx, part) }
+// Send is sluice.Progress, but keeps the part. It refuses any once the task's context has ended, since that may be all that the part tells of.
+func (l *Line) Send(part []byte) error {
+	if l.ctx.Err() != nil {
+		return context.Cause(l.ctx)
+	}
+	return l.task.send(l.ctx, part)
+}
 
 // Flush returns nil once the cell has saved all parts.
 func (l *Line) Flush() error {

@@ -106,6 +106,7 @@ func TestWhatIsADifference(t *testing.T) {
 		{"a cancelled timer", ok, Outcome{Ending: "200", Cancelled: []string{"ship:1"}}, "timers.cancelled.ship: length 0 1"},
 		{"a letter's key", Outcome{Letters: []Letter{{"a", []byte(`{"amount":1}`)}}}, Outcome{Letters: []Letter{{"a", []byte(`{"cents":1}`)}}}, "mail[].payload.amount: missing"},
 		{"a second broadcast", Outcome{Broadcast: [][]byte{nil}}, Outcome{Broadcast: [][]byte{nil, nil}}, "sockets.broadcast: length 1 2"},
+		{"a lost run", Outcome{Runs: RunOrders{Started: 1}}, Outcome{}, "runs.started: length 1 0"},
 		{"a lost task", Outcome{Tasks: 1}, Outcome{}, "tasks: length 1 0"},
 		{"a little more work", Outcome{Work: Work{100, 1}}, Outcome{Work: Work{2000, 4}}, ""},
 		{"a scan for a lookup", Outcome{Work: Work{100, 1}}, Outcome{Work: Work{20000, 1}}, "sqlite.steps: more work 100 20000"},

@@ -53,12 +53,19 @@ func (r *runner) forOlderFencer(fencer, lost *observe.Node, ranges []keyspace.Ra
 	if !fencer.PredatesWills() || r.policy.Confined || lost.Report != nil && lost.Report.Protocol < lease.WillProtocol {
 		return send
 	}
-	name := lost.Name
+	name, logNext := lost.Name, lost.LogNext()
 	return func(ctx context.Context) error {
 		if err := nodelog.RewriteLeases(ctx, r.data, name, ranges); err != nil {
 			return err
 		}
 		err := send(ctx)
+		// The node was lost between its mark and its will. Its heir is recovered like any holder, once the leases name that.
+		if isTooNew(err) {
+			if err := r.endLog(ctx, name, logNext); err != nil {
+				return err
+			}
+			err = send(ctx)
+		}
 		if isTooNew(err) {
 			return fmt.Errorf("nothing is lost, but only a program of Sluice 0.6.0 can recover it, so deploy one. That of 0.5.0 says: %w", err)
 		}
@@ -72,12 +79,16 @@ func isTooNew(err error) bool {
 }
 
 // forOlderSweeper is for an order to delete a lost node's log. If the sweeper cannot read that, the leader deletes it.
-// It can ask no relay, and so seals the lanes that the node used.
 func (r *runner) forOlderSweeper(order control.RecoverOrder, send call) call {
 	return func(ctx context.Context) error {
 		if err := send(ctx); r.policy.Confined || !isTooNew(err) {
 			return err
 		}
-		return nodelog.FenceAndDiscard(ctx, r.data, order.Lost, nodelog.Evidence{LogNext: order.LogNext})
+		return r.endLog(ctx, order.Lost, order.LogNext)
 	}
+}
+
+// endLog completes a lost node's marks, and deletes its log unless it has other ranges. The leader can ask no relay, and so seals the lanes that the node used.
+func (r *runner) endLog(ctx context.Context, lost string, logNext uint64) error {
+	return nodelog.FenceAndDiscard(ctx, r.data, lost, nodelog.Evidence{LogNext: logNext}, r.term.config.Calendar.Now())
 }

@@ -138,6 +138,20 @@ func TestAWillOutlivesEitherSide(t *testing.T) {
 			}
 			s.expect(s.c, 4)
 		},
+		"both die before the will, and the leader completes the mark": func(s *script) {
+			s.lose(s.a, "PUT", "nodes/a")
+			s.will(s.a, s.b)
+			s.writeMany(s.b, 1)
+			s.a.Kill()
+			s.b.Kill()
+			s.must(s.wait(background(func() error {
+				return nodelog.FenceAndDiscard(s.client.Context(), s.storeFor(s.client), "a", nodelog.Evidence{}, s.wall())
+			})))
+			s.expectLease(s.b, 0)
+			s.expectNo("tails/a/")
+			s.must(s.wait(s.rewriteFor(s.b)))
+			s.failOver(s.b, 4)
+		},
 		"the giver dies before it tells of its will": func(s *script) {
 			s.lose(s.a, "adopt", "")
 			s.will(s.a, s.b)

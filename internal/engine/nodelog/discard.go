@@ -7,6 +7,7 @@ import (
 	"slices"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"golang.org/x/sync/errgroup"
 
@@ -47,9 +48,12 @@ func (r *Remains) DiscardUnlessNeeded(ctx context.Context, s record.Store, eachL
 	return r.Discard(ctx, s, moved)
 }
 
-// FenceAndDiscard is Fence and DiscardUnlessNeeded, for a caller that is no node.
-func FenceAndDiscard(ctx context.Context, s record.Store, node string, known Evidence) error {
+// FenceAndDiscard is Fence, SettleMarks and DiscardUnlessNeeded, for a caller that is no node.
+func FenceAndDiscard(ctx context.Context, s record.Store, node string, known Evidence, now time.Time) error {
 	remains, err := Fence(ctx, s, node, known)
+	if err == nil {
+		err = remains.SettleMarks(ctx, s, now)
+	}
 	if err != nil {
 		return err
 	}

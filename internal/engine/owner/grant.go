@@ -5,7 +5,7 @@ import (
 	"context"
 	"fmt"
 
-	"sluice.dev/sluice/internal/engine/pack"
+	"sluice.dev/sluice/internal/engine/nodelog"
 	"sluice.dev/sluice/internal/engine/patch"
 	"sluice.dev/sluice/internal/protocol/lease"
 )
@@ -33,22 +33,13 @@ func (g *granter) grant(ctx context.Context, current lease.Record, next lease.Le
 // prepare is all of grant but the swap. It saves the tail as a pack, and returns the lease that is to follow current.
 func (g *granter) prepare(ctx context.Context, current lease.Record, next lease.Lease, tail []patch.Delta, taker *courier) (lease.Lease, error) {
 	next.Clocked = g.clocked(next)
-	next, err := next.BeginHistory(g.Calendar.Now()).Grant(taker.to)
-	// The taker may have carried the same commits in its own log.
-	// Safeguard: a grant that skips the carried slot.
-	if taker.to.Name != "" {
-		next.LogFrom = lease.CarriedSlot + 1
-	}
+	next, built, err := nodelog.Grant(current, next, tail, taker.to, g.Calendar.Now())
 	if err != nil || len(tail) == 0 {
-		return next, err
-	}
-	built, err := pack.Build(current, tail)
-	if err != nil {
 		return next, err
 	}
 	// A copy of a pack means nothing until a lease names it, so it can travel while the store works.
 	taker.sendAhead(built)
-	return next.Checkpoint(built.Pack, next.LogFrom), g.library.upload(ctx, built.Pack, bytes.NewReader(built.Data))
+	return next, g.library.upload(ctx, built.Pack, bytes.NewReader(built.Data))
 }
 
 // notify tells a taker of packs that it will need, and fails if it will take no range.

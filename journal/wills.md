@@ -89,7 +89,9 @@ A record with a will has format 4, since older code would rewrite it without the
 a giver takes any conflict for the end of its handoff, and would trim its tail away.
 
 Such a fencer would also complete a mark with position 0, beside a carried tail. We considered a flag in the lease that says "slot 0 counts", but the same fencer would ignore that in B's log. So the batch of a mark that may lead to a will has format 4, and it refuses the log.
-That leaves SERVE85 among the known issues.
+The leader then completes the mark itself, with packs, deletes the log and orders the recovery again (SERVE85).
+We killed every node while a giver was between the carrying and its will, kept their program from starting, and rolled back to 0.5.0. Every cell came back.
+Taking the carried commits out of the heir's log was the rival, but the mark's batch would still have had to be rewritten, in a lane that other nodes share.
 
 ## Store requests, by cause
 
@@ -152,7 +154,7 @@ Preferring a newer sweeper would fail once none is left. So the leader now delet
 
 **SERVE85 is real, and was called damage.** To show it, give the store 200 ms, stop giver and heir once the heir's tail object appears, keep their program from starting, roll back to 0.5.0 and kill them.
 The ranges stayed down, and the status said to put the log back. Deploying a program of 0.6.0 brought back every cell, and the status now says to do that. While the giver's own release starts, its replacement recovers it.
-The leader cannot complete the mark itself, since that takes packs.
+The leader has since learned to complete the mark.
 
 **A will could outgrow its readers.** The roles read no record of over 1 MiB, and ranges never merge. By calculation, a fleet that shrank from 1,000 nodes to one could make such a will. A giver of over 16,384 ranges now uses packs.
 

@@ -42,7 +42,7 @@ when it was written. [The manual](../README.md#documentation) describes the prod
 | --- | --- |
 | [One data type for logs, checkpoints and local files](patches-and-packs.md) |  |
 | [A handoff is one mark in the log](marks.md) | [wills](wills.md) |
-| [A node that hands over all its ranges makes a will](wills.md) | [what carried tails cost](carried-tails.md) |
+| [A node that hands over all its ranges makes a will](wills.md) | [what carried tails cost](carried-tails.md), [borrowed tail objects](borrowed-tails.md) |
 | [A lease never points into another node's log](leases-name-only-packs.md) |  |
 | [A checkpoint saves one object, and packs wait](tail-objects.md) |  |
 | [Lanes](lanes.md) | [lanes-follow-bytes](lanes-follow-bytes.md) |

@@ -16,7 +16,7 @@ func init() {
 		{"a will only in an open record", advance, despiteFreeze}:                                                                                                                      either,
 		{"a will that outlasts its log", "s.Addr = Sealed, next, Tails{}, next, \"\"", "s.Addr, s.Will = Sealed, next, Tails{}, next, \"\", nil"}:                                      plain,
 		{"heeding the will in the frozen record", "log.Willed(current.Value)", "false"}:                                                                                                either,
-		{"a grant that skips the carried slot", "to.Name != \"\"", "false"}:                                                                                                      either,
+		{"a grant that skips the carried slot", "to.Name != \"\"", "false"}:                                                                                                            either,
 		{"shedding only what the position has passed", "!l.carried || granted.Value.LogFrom > lease.CarriedSlot", "true"}:                                                              plain,
 		{"an heir whose own swap ends before its wait", "(!byWill || !l.granting)", "(byWill || true)"}:                                                                                either,
 		{"the epoch in a will", "tenure.Epoch == l.Epoch", "tenure.Epoch <= l.Epoch && l.Wills < MostWills"}:                                                                           either,

@@ -94,7 +94,7 @@ func OpenWitness(ctx context.Context, c Config, config WitnessConfig) (*Witness,
 // Run keeps the file up to date until ctx ends, when it does so once more and returns nil, or until
 // the store is found to be behind, when it returns ErrBehind.
 func (w *Witness) Run(ctx context.Context) error {
-	for c := clock.System(); clock.Sleep(ctx, c, witnessPeriod) == nil; {
+	for c := clock.System(); clock.Sleep(ctx, c, clock.Beat(c, witnessPeriod)) == nil; {
 		if err := w.advance(ctx); errors.Is(err, ErrBehind) {
 			return err
 		} else if err != nil && ctx.Err() == nil {

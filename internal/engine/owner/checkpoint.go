@@ -54,7 +54,7 @@ func (c *checkpointer) run() {
 	var last uint64
 	shortenedAt := c.clock.Now()
 	c.putOffSweep()
-	for clock.Wait(c.ctx, c.clock, tick, c.books.filled) == nil {
+	for clock.Wait(c.ctx, c.clock, clock.Beat(c.clock, tick), c.books.filled) == nil {
 		if c.table.spent() {
 			c.closeLog()
 			return

@@ -193,7 +193,7 @@ const tick = 250 * time.Millisecond
 
 // everyTick does the work that may fall behind without harm.
 func (l *life) everyTick(chores ...func()) {
-	for clock.Sleep(l.ctx, l.clock, tick) == nil {
+	for clock.Sleep(l.ctx, l.clock, clock.Beat(l.clock, tick)) == nil {
 		for _, chore := range chores {
 			chore()
 		}

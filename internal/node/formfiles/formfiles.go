@@ -18,6 +18,8 @@ import (
 	"sync"
 	"sync/atomic"
 	"time"
+
+	"sluice.dev/sluice/internal/base/clock"
 )
 
 // formFile matches the names that mime/multipart gives its files.
@@ -97,15 +99,8 @@ func (f *Folder) Run(ctx context.Context) {
 	if f.path == "" {
 		return
 	}
-	ticker := time.NewTicker(sweepEvery)
-	defer ticker.Stop()
-	for {
-		select {
-		case <-ticker.C:
-			f.Sweep()
-		case <-ctx.Done():
-			return
-		}
+	for c := clock.System(); clock.Sleep(ctx, c, clock.Beat(c, sweepEvery)) == nil; {
+		f.Sweep()
 	}
 }
 

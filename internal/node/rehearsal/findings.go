@@ -58,6 +58,8 @@ type findings struct {
 
 	mu    sync.RWMutex
 	order control.RehearsalOrder
+	// reordered is closed and replaced when the order asks for other work.
+	reordered chan struct{}
 	// cells has the last trial of each, and of an empty database under "".
 	cells     map[string]triedCell
 	cellTally control.Tally
@@ -96,7 +98,8 @@ type triedRange struct {
 // newFindings keeps from an earlier round of the release the cells that did not fail.
 func newFindings(order control.RehearsalOrder, earlier *findings) *findings {
 	f := &findings{
-		release: order.To.Release, round: order.Round, schemas: newTriedSchemas(),
+		reordered: make(chan struct{}),
+		release:   order.To.Release, round: order.Round, schemas: newTriedSchemas(),
 		cells: map[string]triedCell{}, ranges: map[keyspace.Range]*triedRange{}, routes: map[string]*control.Tally{},
 	}
 	if earlier != nil && earlier.release == f.release {
@@ -131,7 +134,18 @@ func (f *findings) follow(order control.RehearsalOrder, sameVisit bool) {
 		// A look that is still under way ends in the old entry.
 		f.ranges[r] = &triedRange{faulty: f.ranges[r] != nil && f.ranges[r].faulty}
 	}
+	if !sameVisit || order.Requests != f.order.Requests || !slices.Equal(order.Ranges, f.order.Ranges) {
+		close(f.reordered)
+		f.reordered = make(chan struct{})
+	}
 	f.order = order
+}
+
+// nextOrder is closed when the order next asks for other work.
+func (f *findings) nextOrder() <-chan struct{} {
+	f.mu.RLock()
+	defer f.mu.RUnlock()
+	return f.reordered
 }
 
 // ordered returns those of the ranges that the order names.

@@ -35,6 +35,7 @@ const (
 // sample rehearses requests whenever the order has time left for that, until ctx ends.
 func (v *visit) sample(ctx context.Context) (err error) {
 	for f := v.findings; err == nil; {
+		reordered := f.nextOrder()
 		order, sampled := f.sampleOrder()
 		switch {
 		case sampled >= order.Requests:
@@ -44,7 +45,7 @@ func (v *visit) sample(ctx context.Context) (err error) {
 		default:
 			f.with(func() { f.obstacle = v.to.Name + " holds cells, so it cannot rehearse requests" })
 		}
-		err = v.sleep(ctx, orderTick)
+		err = v.idle(ctx, reordered)
 	}
 	return err
 }

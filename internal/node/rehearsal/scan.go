@@ -62,11 +62,14 @@ func (v *visit) scanBlank(ctx context.Context) (err error) {
 	for err == nil {
 		var ordered bool
 		var blank triedCell
+		reordered := v.findings.nextOrder()
 		v.findings.with(func() { ordered, blank = len(v.findings.order.Ranges) > 0, v.findings.cells[""] })
 		if blank.ruling != void || ordered && !v.needsCells() {
 			return nil
 		}
-		if !ordered || blank.voids > 0 {
+		if !ordered {
+			err = v.idle(ctx, reordered)
+		} else if blank.voids > 0 {
 			err = v.sleep(ctx, orderTick)
 		}
 		if ordered && err == nil {
@@ -108,6 +111,7 @@ func (v *visit) scanNext(ctx context.Context, mayRefresh bool) error {
 	var span keyspace.Range
 	var tried *triedRange
 	var first bool
+	reordered := f.nextOrder()
 	f.with(func() {
 		for _, r := range f.order.Ranges {
 			t := f.ranges[r]
@@ -124,7 +128,7 @@ func (v *visit) scanNext(ctx context.Context, mayRefresh bool) error {
 		}
 	})
 	if tried == nil {
-		return v.sleep(ctx, orderTick)
+		return v.idle(ctx, reordered)
 	}
 	complete, err := v.scanRange(ctx, span, first)
 	f.with(func() {

@@ -26,7 +26,7 @@ const (
 	// A successor is asked every pulse whether it is still there, and has pulsePatience to answer.
 	pulse         = 250 * time.Millisecond
 	pulsePatience = 3 * time.Second
-	// orderTick is how often idle work looks for a change of the order.
+	// orderTick is how often work that is under way looks for a new sample.
 	orderTick = 20 * time.Millisecond
 	// A sleep can last milliseconds longer than was asked, so rests are saved up until they come to shortestRest.
 	shortestRest = 5 * time.Millisecond
@@ -80,6 +80,12 @@ func (v *visit) sleep(ctx context.Context, d time.Duration) error {
 	return clock.Sleep(ctx, clock.System(), d)
 }
 
+// idle waits for the next pulse, or for a change of the order.
+func (v *visit) idle(ctx context.Context, reordered <-chan struct{}) error {
+	c := clock.System()
+	return clock.Wait(ctx, c, clock.Beat(c, pulse), reordered)
+}
+
 // work goes on until the visit ends or the successor fails to answer.
 func (v *visit) work() error {
 	if err := v.greet(v.ctx, hostcpu.Idle); err != nil {
@@ -107,7 +113,11 @@ func (v *visit) work() error {
 // takePulse waits for one pulse, and then greets the successor again.
 func (v *visit) takePulse(ctx context.Context) error {
 	began, waited := time.Now(), v.service.kernel.Scheduler.Gate.Waited()
-	if err := v.sleep(ctx, pulse); err != nil {
+	rest := clock.Beat(clock.System(), pulse)
+	if rest < pulse/2 { // So short a span says little of the queue.
+		rest += pulse
+	}
+	if err := v.sleep(ctx, rest); err != nil {
 		return err
 	}
 	return v.greet(ctx, queueLoad(v.service.kernel.Scheduler.Gate.Waited()-waited, time.Since(began)))

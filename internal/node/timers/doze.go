@@ -11,19 +11,22 @@ import (
 const longestDoze = 500 * time.Millisecond
 
 // doze waits while the node has nothing to do and no timer is near. A look at each Tick would be most of what an idle node costs.
-func (l *Loop) doze() {
+// It returns how long the loop is to rest besides.
+func (l *Loop) doze() time.Duration {
 	k := l.kernel
 	stirred, calm := k.Stats.Settle()
 	if !calm || k.Stats.Tasks() > 0 || k.Engine.Vacant() { // A vacant node is about to get ranges.
-		return
+		return Tick
 	}
 	if handlers, _ := k.Running.Count(); handlers > 0 {
-		return
+		return Tick
 	}
 	// Safeguard: no doze over a timer.
 	if len(k.Engine.Due(k.Calendar.ForTimers().Add(longestDoze).UnixMilli())) == 0 {
-		_ = clock.Wait(k.Context(), k.Clock, longestDoze-Tick, stirred) // The tick that follows sees the node's end.
+		_ = clock.Wait(k.Context(), k.Clock, clock.Beat(k.Clock, longestDoze), stirred) // The tick that follows sees the node's end.
+		return 0
 	}
+	return Tick
 }
 
 // NoteRanges ends a doze if the node has gained a range since the last call.

@@ -52,7 +52,7 @@ func (l *Loop) Run() {
 	var busy sync.Map // the cells that are being seen to
 	var underWay atomic.Int64
 	room := make(chan struct{}, maxFiring)
-	for sockets := time.Now(); l.tick() == nil; l.doze() {
+	for sockets, rest := time.Now(), Tick; l.tick(rest) == nil; rest = l.doze() {
 		due := l.kernel.Engine.Due(l.kernel.Calendar.ForTimers().UnixMilli())
 		if l.kernel.App.Has(app.OnClose) && time.Since(sockets) >= socketsEvery {
 			sockets = time.Now()
@@ -92,15 +92,15 @@ func (l *Loop) OverQuota() bool {
 // awaitShortBacklog returns once another cell's timers would not only lengthen the node's backlog, or the node has stopped.
 func (l *Loop) awaitShortBacklog(underWay *atomic.Int64) {
 	for underWay.Load() >= maxQueued && l.kernel.Scheduler.Backlog() >= maxQueued {
-		if l.tick() != nil {
+		if l.tick(Tick) != nil {
 			return
 		}
 	}
 }
 
-// tick waits for a Tick. It is the node's only one, so it also has the memory watched.
-func (l *Loop) tick() error {
-	if err := clock.Sleep(l.kernel.Context(), l.kernel.Clock, Tick); err != nil {
+// tick waits for rest. It is the node's only one, so it also has the memory watched.
+func (l *Loop) tick(rest time.Duration) error {
+	if err := clock.Sleep(l.kernel.Context(), l.kernel.Clock, rest); err != nil {
 		return err
 	}
 	l.kernel.WatchMemory()

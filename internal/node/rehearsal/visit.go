@@ -26,6 +26,7 @@ const (
 	// A successor is asked every pulse whether it is still there, and has pulsePatience to answer.
 	pulse         = 250 * time.Millisecond
 	pulsePatience = 3 * time.Second
+	slowestPulse  = 8 * pulse
 	// orderTick is how often work that is under way looks for a new sample.
 	orderTick = 20 * time.Millisecond
 	// A sleep can last milliseconds longer than was asked, so rests are saved up until they come to shortestRest.
@@ -94,8 +95,12 @@ func (v *visit) work() error {
 	v.findings.with(func() { v.findings.obstacle = "" })
 	group, ctx := errgroup.WithContext(v.ctx)
 	group.Go(func() (err error) {
-		for err == nil {
-			err = v.takePulse(ctx)
+		for busyFor := time.Duration(0); err == nil; {
+			rest := pulseAfter(busyFor)
+			err = v.takePulse(ctx, rest)
+			if busyFor += rest; v.load() != hostcpu.Busy {
+				busyFor = 0
+			}
 		}
 		return err
 	})
@@ -110,10 +115,15 @@ func (v *visit) work() error {
 	return group.Wait()
 }
 
-// takePulse waits for one pulse, and then greets the successor again.
-func (v *visit) takePulse(ctx context.Context) error {
+// pulseAfter is the time between greetings on hosts that have been busy for so long. Every holder there sends them, so they add to the load.
+func pulseAfter(busyFor time.Duration) time.Duration {
+	return min(max(busyFor/2/pulse, 1)*pulse, slowestPulse)
+}
+
+// takePulse waits for about so long, and then greets the successor again.
+func (v *visit) takePulse(ctx context.Context, wait time.Duration) error {
 	began, waited := time.Now(), v.service.kernel.Scheduler.Gate.Waited()
-	rest := clock.Beat(clock.System(), pulse)
+	rest := wait - pulse + clock.Beat(clock.System(), pulse)
 	if rest < pulse/2 { // So short a span says little of the queue.
 		rest += pulse
 	}

@@ -3,7 +3,52 @@
 ## The questions
 
 1. Do 1,000 real nodes fit on one machine of 32 cores, and do a rollout and a rollback count there? If not, which process runs out first?
-
-A first try shared its machine with eight compilers. The first deploy took 76 s, the load passed 400, and the rollout had not begun to move after five minutes. That says nothing of Sluice alone, so the run takes one machine that does nothing else.
-
 2. One machine ran out of processor time before any cell moved, so it cannot say what 1,000 nodes cost the leader, the gateways and the store. On `quillwell`'s 37 machines, with its cells and traffic: does a rollout of 1,000 nodes count, and which phase grows?
+
+## One machine does not hold them
+
+```sh
+sluice bench many-nodes --nodes 1000 --hosts 44 --cells 100000 --rate 4000 --settle 0s --warmup 6s --steps seed,rollout --watch 10s
+```
+
+Each run had a virtual AMD EPYC machine of 32 cores to itself, from which other tenants took 1 to 12 cores. The figures are cores, by the processes' own time.
+
+| | 56a18cb5 | chores woken together, and no polling in a rehearsal |
+| --- | --- | --- |
+| the first deploy, s | 109 | 102 |
+| 1,055 nodes without traffic, while ranges are dealt | 11.1 to 12.4 | 10.6 to 11.1 |
+| 44 supervisors, meanwhile | 3.4 to 4.9 | 4.4 |
+| 1,350 nodes in the rehearsal | 22 to 27 | 16 to 23 |
+| the rollout | had moved nothing after 100 s | had moved nothing after 75 s |
+
+In both the machine had no idle time left. The store then answered the leader late, successors were given up as silent, and in the second run the leader stepped down for a standby that had less to do.
+
+- **We guessed that an idle node's cost was its number of wakings,** about 14 a second by the code. They now share their beats, which gained under a tenth. Go's monitor thread and scheduler are still 45% of an idle node's time,
+  and the chores themselves run on cold caches. The runs were on different machines, so even that tenth is not certain.
+- **A holder's rehearsal looked for a new order 50 times a second** in each of its loops, for the whole rehearsal and watch. It now waits for one.
+- **What was left was the pulse.** Each holder greets its successor four times a second, and both then parse `/proc/stat`. That was a quarter of the holders' time and two fifths of the successors'.
+  So a busy host was asked how busy it was 8,000 times a second. The pulse now slows to 2 s while hosts stay busy. That has not run on one machine.
+
+## On 37 machines
+
+This is `quillwell` with `--nodes 1000 --limits '{memory: 256MiB, cores: 2}' --previews 0`, at 56a18cb5 with those three changes. It took 33 core-hours.
+Other tenants took a median 4 to 5% of a host's time, 9 to 19% of the worst host's, and 22 to 32% of the worst store's. The first deploy took 38.5 s. No request failed, and all 3 million cells read back.
+
+| | first rollout | rollback | second rollout |
+| --- | --- | --- | --- |
+| seconds | 30.0 | 24.4 | 32.7 |
+| rehearsal; watch; steps | 5.5; 10.2; 12.4 | steps 21.6 | 5.7; 10.1; 15.0 |
+| steps, and their mean in ms | 53, 233 | 32, 675 | 63, 238 |
+| p99.9 (just before); longest, ms | 702 (68); 1,177 | 1,780 (67); 5,233 | 695 (75); 2,177 |
+| store requests above the steady rate | 88,359 | 111,297 | 129,766 |
+| MB written above it | 7,675 | 7,912 | 6,142 |
+| the leader's processor time, s | 32.5 | | 33.5 |
+| hosts; stores computing during the steps | 44%; 60% | 45%; 52% | 44%; 58% |
+
+**None counts. The store is what grows.**
+
+1. Heirs uploaded their givers' tails again, 7 GB each time. A call then took up to 1.8 s, and the gate held the rollback for 12 s because leases lagged. [Loans](carried-tails.md) came after this run.
+2. A node costs about 100 requests where the target is 30. 36 of them are outside the fleet's usual folders, which fits the probe of the store at each start.
+3. A step takes at most one node of each host, so 50 nodes a host need 50 steps, whatever their speed.
+
+The leader is not the bottleneck: 32 core-seconds for 1,000 nodes, against 20 for 180. Planning is a tenth of that, decoding reports a seventh, and handshakes with new nodes a fourteenth.

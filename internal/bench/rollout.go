@@ -26,7 +26,7 @@ var (
 
 // nextRelease readies the fleet and a program for a deploy, and returns the number that it will get.
 func (s *session) nextRelease(ctx context.Context, notes rig.Notes, watch time.Duration) (release int, program string, err error) {
-	if err := s.apply(ctx, watch); err != nil {
+	if err := cmp.Or(s.apply(ctx, watch), s.setGroupApart(ctx, watch)); err != nil {
 		return 0, "", err
 	}
 	status, err := s.cli.Status(ctx, s.Fleet)

@@ -18,6 +18,7 @@ import (
 	"sluice.dev/sluice/internal/bench/worker"
 	"sluice.dev/sluice/internal/protocol/address"
 	"sluice.dev/sluice/internal/protocol/cluster"
+	"sluice.dev/sluice/internal/protocol/fleet"
 	"sluice.dev/sluice/internal/store"
 )
 
@@ -130,6 +131,8 @@ func (o Options) Check(w Workload) error {
 	switch {
 	case len(w.Steps) == 0 || w.Steps[0] != "seed" && (o.Context == "" || o.Crew == nil):
 		return errors.New("the first step must be seed, unless --workers have seeded the --existing cluster")
+	case w.Grouped < 0 || w.Grouped > min(w.Cells, fleet.MaxGroupedCells):
+		return fmt.Errorf("--grouped takes up to %d of the cells", fleet.MaxGroupedCells)
 	case min(w.Hosts, w.Nodes, w.Cells, w.Victims, w.Width, w.CellsPerSubscriber) < 1 || w.Rate <= 0:
 		return errors.New("hosts, nodes, cells, victims, width, cells per subscriber and rate must be above zero")
 	case w.Writes < 0 || w.Writes > 1 || w.Warmup <= 0:
@@ -162,6 +165,8 @@ func (o Options) Check(w Workload) error {
 // session is a workload on its cluster. It keeps nothing from step to step, so
 // that steps can be separate commands: the workers have the record.
 type session struct {
+	// hasGroup says that the fleet file has the workload's group.
+	hasGroup bool
 	Workload
 	Options
 	cli rig.CLI
@@ -291,10 +296,17 @@ func (s *session) apply(ctx context.Context, watch time.Duration) error {
 	if s.Unsealed {
 		lines = append(lines, "  rehearseWrites: never")
 	}
+	stage, group := s.groupLines()
+	if s.hasGroup {
+		lines = append(lines, stage)
+	}
 	for _, optional := range [][2]string{{"  step: ", s.StepWidth}, {"  bytesPerSecond: ", s.CopyBudget}, {"limits: ", s.Limits}, {"autoscale: ", s.Autoscale}} {
 		if optional[1] != "" {
 			lines = append(lines, optional[0]+optional[1])
 		}
+	}
+	if s.hasGroup {
+		lines = append(lines, group)
 	}
 	if s.NoWarmCopies {
 		lines = append(lines, "noWarmCopies: true")

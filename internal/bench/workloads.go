@@ -77,9 +77,11 @@ type Workload struct {
 	// Contended has the machines lose time, as rig.Cluster's Contend says.
 	Contended bool `json:"contended,omitempty"`
 
-	Watch        time.Duration `json:"watch"`
-	StepWidth    string        `json:"stepWidth"`
-	ReplaceHosts bool          `json:"replaceHosts,omitempty"`
+	Watch time.Duration `json:"watch"`
+	// Grouped counts the cells in a group that goes first.
+	Grouped      int    `json:"grouped,omitempty"`
+	StepWidth    string `json:"stepWidth"`
+	ReplaceHosts bool   `json:"replaceHosts,omitempty"`
 	// CopyBudget is the fleet file's rollout.bytesPerSecond, unless it is empty.
 	CopyBudget string `json:"copyBudget,omitempty"`
 }

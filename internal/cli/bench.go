@@ -83,6 +83,7 @@ func workloadCommand(g *globals, w bench.Workload) *cobra.Command {
 	f.BoolVar(&w.NoWarmCopies, "no-warm-copies", false, "run the fleet without warm copies")
 	f.DurationVar(&w.Watch, "watch", w.Watch, "how long a rollout watches its canary")
 	f.BoolVar(&w.ReplaceHosts, "replace-hosts", false, "move every cell to another host in a rollout")
+	f.IntVar(&w.Grouped, "grouped", 0, "put this many cells in a group whose stage, with no watch, comes before the canary")
 	f.StringVar(&w.StepWidth, "step-width", w.StepWidth, "how many nodes' cells a step of a rollout moves: a `number`, a share or auto (default: the fleet file's)")
 	f.StringVar(&w.CopyBudget, "copy-budget", w.CopyBudget, "the `bytes` a second that the fleet may copy between hosts or restore (default: the fleet file's)")
 	f.StringVar(&plot, "plot", "", "draw waits and progress into this SVG `file`; later steps get numbered files")

@@ -129,6 +129,9 @@ func deployCommand(g *globals) *cobra.Command {
 		if len(order.AcceptPaths) > 0 {
 			content = append(content, order.AcceptPaths)
 		}
+		if wanted.Queue {
+			content = append(content, map[string]bool{"queue": true})
+		}
 		if wanted.AcceptReport != "" {
 			content = append(content, map[string]string{"report": wanted.AcceptReport})
 		}
@@ -137,10 +140,14 @@ func deployCommand(g *globals) *cobra.Command {
 		if err != nil {
 			return err
 		}
+		if receipt.Queued != "" {
+			return w.followQueued(ctx, s, receipt)
+		}
 		app.noteOtherBuild(s, receipt)
 		return w.followProgram(ctx, s, receipt)
 	})
 	cmd.Flags().BoolVar(&wanted.ReplaceHosts, "replace-hosts", false, "move every cell to another host")
+	cmd.Flags().BoolVar(&wanted.Queue, "queue", false, "wait for the rollout under way in place of superseding it; the newest deploy that waits goes next")
 	cmd.Flags().Bool("upgrade", false, "")
 	_ = cmd.Flags().MarkDeprecated("upgrade", "no deploy needs it any more") // It fails only for a flag that does not exist.
 	cmd.Flags().BoolVar(&wanted.RollbackOnFailure, "rollback-on-failure", false, "roll back if the release is judged bad")

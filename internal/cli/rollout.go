@@ -62,26 +62,45 @@ func resumeCommand(g *globals) *cobra.Command {
 func promoteCommand(g *globals) *cobra.Command {
 	var o ordering
 	var stage int
+	var group string
 	cmd := clientCommand(g, "promote FLEET", "Let a rollout leave a manual stage", func(ctx context.Context, s session, args []string) error {
 		order, status, err := o.forRollout(ctx, s, args[0])
 		switch {
 		case err != nil:
 			return err
 		case s.cmd.Flags().Changed("stage"):
-			order.Seen.Stage = stage
+			order.Seen.Stage, order.Seen.Group = stage, ""
+		case s.cmd.Flags().Changed("group"):
+			order.Seen.Stage, order.Seen.Group = 0, group
 		case !status.AwaitsPromotion:
 			// Or the slower of two operators would promote the stage to which the rollout is going.
 			return fmt.Errorf("no stage of %s waits to be promoted, so nothing was changed: %s", args[0], headline(status))
 		case slices.ContainsFunc(status.Stops, func(stop fleet.Stop) bool { return stop.Manual && stop.State == fleet.StopPassed }):
 			// Or a command that is run again would pass a stage that nobody has looked at.
-			return fmt.Errorf("release %d has been promoted before, and now waits at %d%%, so nothing was changed. To pass that stage too, run `sluice rollout promote %s --if-release %[1]d --stage %[2]d`",
-				status.Release, status.Seen.Stage, args[0])
+			return fmt.Errorf("release %d has been promoted before, and now waits at %s, so nothing was changed. To pass that stage too, run `sluice rollout promote %s --if-release %[1]d %[4]s`",
+				status.Release, stagePlace(status.Seen), args[0], stageFlag(status.Seen))
 		}
-		what := fmt.Sprintf("release %d past the stage at %d%%", order.Seen.Release, order.Seen.Stage)
+		what := fmt.Sprintf("release %d past %s%s", order.Seen.Release, textIf(order.Seen.Group == "", "the stage at "), stagePlace(order.Seen))
 		return steer(ctx, s, admin.Promote, args[0], order, "promoted "+what, "already promoted "+what)
 	})
 	cmd.Flags().IntVar(&stage, "stage", 0, "the stage's `percent` (default: the release's first manual one, if that waits)")
+	cmd.Flags().StringVar(&group, "group", "", "the stage's `group`, in place of its percent")
+	cmd.MarkFlagsMutuallyExclusive("stage", "group")
 	return o.addFlags(cmd)
+}
+
+func stagePlace(seen fleet.Seen) string {
+	if seen.Group != "" {
+		return "the group " + seen.Group
+	}
+	return fmt.Sprintf("%d%%", seen.Stage)
+}
+
+func stageFlag(seen fleet.Seen) string {
+	if seen.Group != "" {
+		return "--group " + seen.Group
+	}
+	return fmt.Sprint("--stage ", seen.Stage)
 }
 
 // steer sends an order that makes no release, and says what it acted on.

@@ -80,7 +80,7 @@ func newRoot() *cobra.Command {
 	root.PersistentFlags().StringVar(&g.context, "context", "", "the `file` that names the cluster (default $SLUICE_CONTEXT, else .sluice/context.json)")
 	addGroup(root, "Release:", []*cobra.Command{
 		initCommand(&g), devCommand(&g), applyCommand(&g), deployCommand(&g), rollbackCommand(&g), rolloutCommand(&g),
-		previewCommand(&g), envCommand(&g), secretCommand(&g), freezeCommand(&g), unfreezeCommand(&g),
+		groupCommand(&g), previewCommand(&g), envCommand(&g), secretCommand(&g), freezeCommand(&g), unfreezeCommand(&g),
 	})
 	addGroup(root, "Look:", []*cobra.Command{
 		statusCommand(&g, "Show a fleet", printStatus), eventsCommand(&g), logsCommand(&g), psCommand(&g), hostsCommand(&g), dashboardCommand(&g),

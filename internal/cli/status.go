@@ -75,6 +75,7 @@ func printStatus(w io.Writer, s fleet.Status) {
 	if s.Freeze != nil {
 		fmt.Fprintln(w, "Releases are", printable(s.Freeze.String()))
 	}
+	printQueued(w, s.Queued)
 	fmt.Fprintf(w, "Health: %s\n", s.Health)
 	for _, problem := range s.Problems {
 		fmt.Fprintf(w, "  %s\n", printable(problem))
@@ -107,6 +108,10 @@ func printStatus(w io.Writer, s fleet.Status) {
 		fmt.Fprintln(w)
 		printComparison(w, s.Rollout.Comparison)
 		fmt.Fprintln(w, acceptAdvice(s))
+	}
+	if len(s.Groups) > 0 {
+		fmt.Fprintln(w)
+		printGroups(w, s.Groups)
 	}
 	if len(s.Releases) > 0 {
 		fmt.Fprintln(w)
@@ -146,7 +151,7 @@ func printRollout(w io.Writer, s fleet.Status) {
 		fmt.Fprintf(w, "\nStep: %s from %s%s%s\n", s.Step.Purpose, first.From, textIf(first.To != "", " to "+first.To), textIf(more > 0, fmt.Sprintf(", and %d more", more)))
 	}
 	if s.AwaitsPromotion {
-		fmt.Fprintf(w, "\nGo on with `sluice rollout promote %s --if-release %d --stage %d`.\n", s.Name, s.Release, s.Seen.Stage)
+		fmt.Fprintf(w, "\nGo on with `sluice rollout promote %s --if-release %d %s`.\n", s.Name, s.Release, stageFlag(s.Seen))
 	}
 }
 

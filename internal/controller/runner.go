@@ -66,6 +66,8 @@ type runner struct {
 	relays map[uint64][]string
 	// tracer follows the rollout that is under way, or is nil.
 	tracer *trace.Tracer
+	// keepingUp says that keepUp is saving the record.
+	keepingUp bool
 	// masked is the newest release whose secrets known.Mask hides.
 	masked int
 	// links has every node that is not gone, and watching those whose logs are being watched.
@@ -191,6 +193,7 @@ func (r *runner) pass() time.Duration {
 	}
 
 	r.tracePlan()
+	r.keepUp()
 	r.copies.tend()
 	r.sealer.tend(r)
 	for _, a := range r.decision.Actions {

@@ -60,6 +60,8 @@ func phaseOf(o *observe.Fleet, d plan.Decision) trace.Phase {
 		return trace.Rehearsal
 	case !begun:
 		return trace.FirstStart
+	case slices.ContainsFunc(d.Stops, func(s fleet.Stop) bool { return s.Group != "" && s.State != fleet.StopPassed }):
+		return trace.Stages
 	case len(d.Stops) > 0 && progress.Rollout.Passed == 0:
 		return trace.Canary
 	case slices.ContainsFunc(d.Stops, func(s fleet.Stop) bool { return s.State == fleet.StopHere }):

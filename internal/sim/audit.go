@@ -35,6 +35,7 @@ func (b *auditedBucket) Put(ctx context.Context, key string, data []byte, when b
 		f, _ := record.Decode[fleet.Fleet](key, bucket.Object{Data: data}) // The controllers stop at a damaged one.
 		b.sim.exposure.recorded(f.Value)
 		b.sim.noteReleases(f.Value)
+		b.sim.auditGroups(f.Value)
 	}
 	return etag, err
 }
@@ -65,8 +66,9 @@ func (s *simulation) auditExposure(l lease.Lease) {
 
 // auditLease checks a change that a swap or a mark has made.
 func (s *simulation) auditLease(before, after lease.Lease) {
+	misplaced := s.againstGroups(before, after)
 	s.auditExposure(after)
-	if err := errors.Join(s.unrehearsed(before, after), s.uncompared(before, after)); err != nil {
+	if err := errors.Join(misplaced, s.unrehearsed(before, after), s.uncompared(before, after)); err != nil {
 		s.oracle.violate("%v", err)
 	}
 	if before.Holder != after.Holder {

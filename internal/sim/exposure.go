@@ -41,7 +41,7 @@ type exposure struct {
 type counted struct {
 	lease.Lease
 	last string
-	// rescued says that it came to a release short of a stop because no other could serve it. Then it counts against no stop.
+	// rescued says that it came to a release short of a stop because no other could serve it, or that it is a group's. Then it counts against no stop.
 	rescued bool
 }
 
@@ -68,8 +68,8 @@ func (e *exposure) recorded(f fleet.Fleet) {
 		e.unsampled[f.Newest().Number] = true
 	}
 	e.passed[f.Progress.Rollout.Release] = f.Progress.Rollout.Passed
-	if r, _ := f.Release(f.Progress.Rollout.Release); r.Urgent && f.Progress.Rollout.Passed > 0 { // It has no stop but its canary.
-		e.passed[r.Number] += len(f.Spec.Rollout.Stages)
+	if r, _ := f.Release(f.Progress.Rollout.Release); r.SkipsStages() && f.Progress.Rollout.Passed > 0 { // It has no stop but its canary.
+		e.passed[r.Number] += len(f.Spec.Rollout.ShareStages())
 	}
 	for _, r := range f.Releases {
 		if e.proven[r.Number] {
@@ -92,7 +92,7 @@ func (e *exposure) leased(l lease.Lease, plightOf func(holder string) plight) er
 	e.mu.Lock()
 	defer e.mu.Unlock()
 	policy := e.record.Spec.Rollout
-	stops := len(policy.Stages) + 1
+	stops := len(policy.ShareStages()) + 1
 	if e.exposed(0) == 0 {
 		e.widest = 0
 	}
@@ -103,13 +103,14 @@ func (e *exposure) leased(l lease.Lease, plightOf func(holder string) plight) er
 	}
 	was := e.leases[l.Range]
 	rescued := was.rescued && !e.proven[was.Floor] || l.Floor > was.Floor && plightOf(was.last) == stranded
+	rescued = rescued || isGroupRange(e.record, l.Range)
 	if !e.put(l, rescued) || rescued || len(e.finished) == 0 {
 		return nil
 	}
 	for stop := range stops {
 		budget := min(e.canary, e.widest)
 		if stop > 0 {
-			budget = float64(policy.Stages[stop-1].Percent)/100 + keyspace.At(0, e.record.Depth).Share()
+			budget = float64(policy.ShareStages()[stop-1].Percent)/100 + keyspace.At(0, e.record.Depth).Share()
 		}
 		if plightOf(was.last) == crashed {
 			budget += e.widest
@@ -127,6 +128,13 @@ func (e *exposure) fleet(node string) (_ fleet.Fleet, holds bool) {
 	e.mu.Lock()
 	defer e.mu.Unlock()
 	return e.record, e.byHolder[node] > 0
+}
+
+// lastHolder names the last node that held a range.
+func (e *exposure) lastHolder(r keyspace.Range) string {
+	e.mu.Lock()
+	defer e.mu.Unlock()
+	return e.leases[r].last
 }
 
 // samples reports whether requests must be rehearsed on a release.

@@ -267,7 +267,7 @@ func (c *operator) faultsExcuse(verdict string) bool { return strings.Contains(v
 
 func (c *operator) unsettled(f fleet.Fleet) error {
 	release, live := f.Newest().Number, c.liveNodes()
-	if !f.RolloutEnded() || f.Progress.Claim != nil || len(live) != f.Spec.Nodes.Min {
+	if !f.RolloutEnded() || f.Progress.Claim != nil || len(live) != f.Spec.Nodes.Min+len(f.Spec.Rollout.Stages)-len(f.Spec.Rollout.ShareStages()) {
 		return fmt.Errorf("release %d has progress %+v, and %d nodes run", release, f.Progress, len(live))
 	}
 	for _, l := range c.leases(c.depth) {

@@ -50,6 +50,7 @@ var scenarios = []seeded{
 	{"Compared", 12, runCompared},
 	{"Hindered", 6, runHindered},
 	{"Rolling", 6, runRolling},
+	{"Grouped", 8, runGrouped},
 	{"Sick", 8, runSick},
 	{"Loaded", 8, runLoaded},
 	{"Lanes", 60, onLanes(runReckless, []string{"r0", "r1", "h0"}, chooseRecklessly, tidyRecklessly)},

@@ -23,6 +23,7 @@ type simulation struct {
 	*world.World
 	oracle   *oracle
 	exposure *exposure
+	groups   groupAudit
 	store    *world.Process
 	// objects is the whole bucket, and prefix the fleet's part of it.
 	objects bucket.Bucket

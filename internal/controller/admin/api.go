@@ -138,6 +138,8 @@ type Receipt struct {
 	CarriesSettings bool `json:"carriesSettings,omitempty"`
 	// Continues is set if Release changes the settings of a program that has not reached every cell. It is the release that brought that.
 	Continues int `json:"continues,omitempty"`
+	// Queued is set if the change queued a deploy. It is the QueuedAs of the release that this will become.
+	Queued string `json:"queued,omitempty"`
 	// Paused says that a pause holds Newest.
 	Paused bool `json:"paused,omitempty"`
 	// Changes names what a fleet file changed.
@@ -153,6 +155,8 @@ type Program struct {
 	// AcceptReport is the ID of a fleet.Report whose differences the release need not wait for.
 	AcceptReport string `json:"acceptReport,omitempty"`
 	fleet.Provenance
+	// Queue has it wait for the rollout under way.
+	Queue bool `json:"queue,omitempty"`
 	fleet.Alongside
 	fleet.Options
 }
@@ -243,6 +247,9 @@ type Release struct {
 	Cause      string    `json:"cause"`
 	By         string    `json:"by,omitempty"`
 	RollbackTo int       `json:"rollbackTo,omitempty"`
+	// QueuedAs is set if it was queued, and EndsHold if it brought groups that had been held to the newest program.
+	QueuedAs string `json:"queuedAs,omitempty"`
+	EndsHold bool   `json:"endsHold,omitempty"`
 	// Watched marks a rollback that makes every stop, as a deploy does.
 	Watched bool `json:"watched,omitempty"`
 	fleet.Options

@@ -47,6 +47,7 @@ func (s *server) mountChanges() {
 	serveChange(s, RevokeToken, changes(Admin, "preview token revoke"), func(f fleet.Fleet, c Change[string]) (fleet.Fleet, error) {
 		return f.RevokeToken(c.With)
 	})
+	s.mountGroups()
 	serve(s, Delete, looks(Admin).orPreviewToken(ownPreview), s.delete)
 	serve(s, Drain, changes(Admin, "host"), s.drain)
 	serve(s, Withdraw, looks(Deployer).onDashboard(), s.withdraw)
@@ -125,9 +126,13 @@ func (s *server) update(ctx context.Context, name, request string, asked fleet.S
 	if origin := f.Origin(made.Number); origin < made.Number {
 		continues = origin
 	}
+	var queued string
+	if kept.Queued {
+		queued = request
+	}
 	return Receipt{
-		Changes: kept.Changes,
-		Fleet:   name, ID: f.ID, Release: kept.Release, Program: made.Digest, Newest: cmp.Or(kept.Newest, f.Newest().Number),
+		Changes: kept.Changes, Queued: queued,
+		Fleet: name, ID: f.ID, Release: kept.Release, Program: made.Digest, Newest: cmp.Or(kept.Newest, f.Newest().Number),
 		Unchanged: kept.Unchanged, CarriesSettings: kept.Unchanged && f.CarriesSettings(),
 		Continues: continues, Paused: f.IsHeldByPause() && !f.Progress.Reached(f.Newest().Number),
 	}, s.recordChange(ctx, deed, name, kept)
@@ -160,10 +165,14 @@ func (s *server) deploy(ctx context.Context, c Change[Program]) (Receipt, error)
 		if c.With.ReplaceHosts && len(hosts) < 2 {
 			return f, invalid("--replace-hosts needs two hosts that are not drained, and the cluster has %d", len(hosts))
 		}
-		return c.Release(f, func(f fleet.Fleet) (fleet.Fleet, error) {
+		next, err := c.Release(f, func(f fleet.Fleet) (fleet.Fleet, error) {
 			f, err := f.With(c.With.Alongside, s.vault)
 			return f.Deploy(c.With.Digest, clip(c.With.Cause), c.With.Options, s.now()).UploadedIn(c.Upload).From(c.With.Provenance), err
 		})
+		if err != nil {
+			return f, err
+		}
+		return s.queued(ctx, c, f, next)
 	})
 }
 

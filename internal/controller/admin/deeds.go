@@ -50,11 +50,16 @@ func (c Change[T]) detail() string {
 		if with.AcceptReport != "" {
 			words = []string{fmt.Sprintf("--accept-report %.64s", with.AcceptReport)}
 		}
+		if with.Queue {
+			words = append(words, "--queue")
+		}
 		if names := with.Names(); len(names) > 0 {
 			words = append(append(words, "set"), names...)
 		}
 	case fleet.Freeze:
 		words = freezeDetail(with)
+	case fleet.Hold:
+		words = []string{fmt.Sprintf("%.64s --until %s", with.Group, with.Until.UTC().Format(time.RFC3339))}
 	case fleet.Token:
 		words = []string{with.Name}
 	case string:

@@ -97,6 +97,7 @@ func describe(f fleet.Fleet) Description {
 		Name: f.Name, ID: f.ID, Paused: f.Paused, Spec: f.Spec, Limits: f.Config.Limits, StrictReads: f.Config.StrictReads,
 		Tokens: []string{}, History: []Release{},
 	}
+	d.Groups = nil // A viewer is not told cells' names. The status has the rest.
 	d.Env, d.Secrets = f.Config.Names()
 	d.PreviewEnv, d.PreviewSecrets = fleet.Config{Shared: f.ForPreviews}.Names()
 	for _, token := range f.Tokens {
@@ -109,7 +110,7 @@ func describe(f fleet.Fleet) Description {
 	for _, r := range f.Releases {
 		line := Release{
 			Release: r.Number, Digest: r.Digest, Created: r.Created, Cause: r.Cause, RollbackTo: r.RollbackTo, Options: r.Options,
-			By: r.By, Provenance: r.Provenance, Watched: r.Watched, Verdict: f.Verdict(r),
+			By: r.By, Provenance: r.Provenance, Watched: r.Watched, QueuedAs: r.QueuedAs, EndsHold: r.EndsHold, Verdict: f.Verdict(r),
 		}
 		switch {
 		case line.Verdict != "":

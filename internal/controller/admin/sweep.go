@@ -171,8 +171,8 @@ func (s *sweeper) unnamed(ctx context.Context, charges []charge) (map[string]tim
 		if err != nil {
 			return nil, err
 		}
-		for _, release := range f.Value.Releases {
-			delete(unnamed, cluster.ProgramKey(release.Digest))
+		for _, digest := range f.Value.Programs() {
+			delete(unnamed, cluster.ProgramKey(digest))
 		}
 	}
 	return unnamed, nil

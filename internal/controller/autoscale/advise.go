@@ -47,7 +47,7 @@ func (a Advisor) Next(d *diagnose.Fleet) Advisor {
 	if f.Progress.Size == 0 || d.Sleeps || d.Now-a.sizedAt < timing.Sample {
 		return a
 	}
-	serving := d.Nodes.Filter(func(n *node) bool { return n.Serving() })
+	serving := d.Nodes.Filter(func(n *node) bool { return n.Serving() && !n.Apart })
 	found, nodes := samples(serving, func(n *node) (observe.Pair, bool) { return n.Usage, isRecent(d, n.Usage) }), len(serving)
 	a.Heat = a.Heat.with(samples(serving, func(n *node) (observe.Pair, bool) { return newLoads(d, n) }), meanDemand(found)*float64(nodes))
 	if a.sizedAt == 0 {

@@ -23,6 +23,8 @@ type Fleet struct {
 	Charges blame.Charges
 	// Serving counts the holders that are not gone.
 	Serving int
+	// Apart counts the holders for which that is set.
+	Apart int
 	// Arriving counts the empty nodes that are being given ranges, or may have been since their last report.
 	Arriving int
 	// InService counts the hosts that are not drained, and Absent those of them that are silent.
@@ -97,6 +99,7 @@ func Of(o *observe.Fleet, widespread time.Duration) *Fleet {
 			d.Arriving++
 		}
 	}
+	d.group()
 	if o.Surveyed {
 		d.Widespread = d.widespread()
 	}

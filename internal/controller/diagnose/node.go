@@ -44,6 +44,7 @@ type Node struct {
 	Evicted bool
 	// ShutOut says that it is to leave a host that some gateway cannot reach, as it would in a drain: after a copy, in its turn, and with the rollout if there is one.
 	ShutOut bool
+	Grouping
 	// namedForTasks says that it has never reported to this leader, and that a holder's cells have lately had tasks on it.
 	namedForTasks bool
 }

@@ -6,7 +6,7 @@ import "sluice.dev/sluice/internal/controller/timing"
 // so that balancing never works against a drain or the emptying of a slow host.
 func (d *Fleet) Staying(n *Node) bool {
 	// Safeguard: no balancing on a host that is being emptied.
-	return n.Serving() && n.On.Sound() && !d.Unreached(n) && !d.Leaving(n) && !d.Expiring(n)
+	return n.Serving() && n.On.Sound() && !d.Unreached(n) && !d.Leaving(n) && !d.Expiring(n) && !n.Apart
 }
 
 // CatchingUp reports whether a node has just taken over from a lost one.

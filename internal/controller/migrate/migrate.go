@@ -59,8 +59,9 @@ func Decide(f Facts) Decision {
 		job.State, job.Reason = fleet.MigrationStopped, obstacle
 	case !finished.HasAll(sweep.Everywhere):
 		job.Reason = f.wait()
-		share := ByteShare(f.Fleet, len(f.Reports))
-		return Decision{job, &control.MigrateOrder{Job: job.Number, Paused: job.Reason != "", BytesPerSecond: share}}
+		order := &control.MigrateOrder{Job: job.Number, Paused: job.Reason != "", BytesPerSecond: ByteShare(f.Fleet, len(f.Reports))}
+		job.Reason = cmp.Or(job.Reason, f.Fleet.HoldBelow(job.Release)) // The other cells are migrated meanwhile.
+		return Decision{job, order}
 	case job.Failed > 0:
 		job.State = fleet.MigrationFailed
 	default:
@@ -87,6 +88,8 @@ func (f Facts) wait() string {
 	switch {
 	case !f.Informed:
 		return "the controller has only just begun to lead"
+	case !f.Fleet.RolloutEnded():
+		return fmt.Sprintf("release %d, which ends a hold, is being rolled out", f.Fleet.Newest().Number)
 	case f.Now.Before(f.JudgedUntil):
 		return fmt.Sprintf("the release is judged for %v more", f.JudgedUntil.Sub(f.Now).Truncate(time.Second)+time.Second)
 	case f.Fleet.Loading != nil:

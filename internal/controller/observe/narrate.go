@@ -34,6 +34,7 @@ func Narrate(before, after fleet.Fleet) []fleet.Event {
 		}
 	}
 	tellOf(rollout.Release, !reflect.DeepEqual(rollout.Held, was.Rollout.Held), "held", "release %d is held: %s", rollout.Release, rollout.Held.Reason)
+	events = append(events, narrateGroups(before, after)...)
 	tell(after.Paused && !before.Paused, "pause", "an operator paused the rollout")
 	tell(!after.Paused && before.Paused, "resume", "the rollout is no longer paused")
 	sameStops := slices.Equal(after.Spec.Rollout.Stages, before.Spec.Rollout.Stages) // Otherwise they have been counted again.
@@ -57,7 +58,7 @@ func Narrate(before, after fleet.Fleet) []fleet.Event {
 		}
 	}
 	tellOf(rollout.Release, !rollout.Ended.IsZero() && was.Rollout.Ended.IsZero(), "complete",
-		"release %d is on every cell, after %d steps in %s", rollout.Release, rollout.Steps, rollout.Ended.Sub(rollout.Began).Round(time.Millisecond))
+		"release %d is on every cell%s, after %d steps in %s", rollout.Release, butHeld(after), rollout.Steps, rollout.Ended.Sub(rollout.Began).Round(time.Millisecond))
 	tell(is.Asleep && !was.Asleep, "sleep", "asleep until its next request")
 	tell(!is.Asleep && was.Asleep, "wake", "waking")
 	tell(after.Deleted && !before.Deleted, "delete", "deleting the fleet")

@@ -77,6 +77,8 @@ type Fleet struct {
 	Hosts []Host
 	Nodes []*Node
 	Coverage
+	// Named has the cells of all groups, in the groups' order.
+	Named []Named
 	// Copies says which hosts have warm copies of ranges. A node's own files are on its Host.
 	Copies   copies.Index
 	Gateways Gateways
@@ -248,6 +250,7 @@ func (o *Fleet) Survey(hosts []Host, allTried bool) {
 	}
 	o.noteHearings()
 	o.noteStarved()
+	o.locateNamed()
 	o.Surveyed = o.Surveyed || allTried && !slices.ContainsFunc(o.Nodes, func(n *Node) bool {
 		return !n.Gone() && n.Report == nil && o.Since(n.Born) < timing.Survey
 	})

@@ -82,7 +82,7 @@ func (o *Fleet) Asking(n *Node, head control.Order) control.ReportOrder {
 	censusDue := o.Record.Spec.Rollout.Watch > 0 && !o.Counted(n) // Only a small canary needs one.
 	steady := n.Holds() && o.Moving == 0
 	order := control.ReportOrder{
-		Order: head, Nonce: o.nonce, NoneAwaited: n.Involved == 0, WithLoads: steady && (loadsDue || censusDue || o.wantsLoads(n)),
+		Order: head, Nonce: o.nonce, NoneAwaited: n.Involved == 0, WithLoads: steady && (loadsDue || censusDue || o.awaitsCount(n) || o.wantsLoads(n)),
 		KnowsMigrations: n.Said().Migrations.Tried, KnownRanges: n.Said().Storage.RangesVersion,
 	}
 	if n.hint != nil {

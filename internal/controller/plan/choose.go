@@ -71,6 +71,10 @@ func (v *view) choose(f facts, wanted []steps.Step, noRoom wait.Reason) (c choic
 		}
 		return c
 	}
+	if len(f.separation.Splits) > 0 && v.Record.Progress.Claim == nil {
+		c.splits = f.separation.Splits
+		return c
+	}
 	c.splits = v.splits(f, slices.Concat(v.advice.Relief.Splits, v.advice.Balance.Splits))
 	return c
 }

@@ -7,6 +7,7 @@ import (
 	"sluice.dev/sluice/internal/controller/diagnose"
 	"sluice.dev/sluice/internal/controller/plan/health"
 	"sluice.dev/sluice/internal/controller/plan/rollout"
+	"sluice.dev/sluice/internal/controller/plan/steps"
 	"sluice.dev/sluice/internal/controller/plan/wait"
 	"sluice.dev/sluice/internal/protocol/fleet"
 )
@@ -131,6 +132,9 @@ type facts struct {
 	// These are for the scopes everyStep, rolloutSteps and oneStep. repairing says that a repair is giving ranges to a node.
 	last      claimed
 	repairing bool
+
+	// separation is read by no gate: its splits are made when no step is.
+	separation steps.Separation
 
 	// step is for the scope oneStep.
 	step *candidate

@@ -82,7 +82,7 @@ func (s *Restorer) Preview(ctx context.Context, q Query, withLetters bool) (p Pr
 	}
 	p.After = all.OfFleet().Number
 	p.Same, _ = all.Same(p.Request)
-	p.Waits = p.Request.Cell == nil && s.belowFloor(f.RestoreFloor(p.Request.Scope))
+	p.Waits = p.Request.Cell == nil && s.belowFloor(f.FloorWithHolds(f.RestoreFloor(p.Request.Scope)))
 	var matched restore.Plan
 	if q.Where != "" {
 		// A repeat does what the first attempt did, so it reads no cell. Those may no longer have the statement's columns.

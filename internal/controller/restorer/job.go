@@ -161,10 +161,20 @@ func (j *job) ranges(r fleet.Restore) sweep.Wanted {
 }
 
 func (j *job) awaitFloor(ctx context.Context, r fleet.Restore) error {
-	for r.Floor != 0 {
-		nodes := j.Fleet.Nodes()
-		reason := restore.Unserved(nodes.holders(), nodes.Stranded, sweep.Everywhere, r.Floor)
-		if f, _ := j.Fleet.Record(); reason == "" && r.Floor > r.Scope.Through+1 && f.MayBeWithdrawing(r.Scope) {
+	for {
+		f, _ := j.Fleet.Record()
+		nodes, floor := j.Fleet.Nodes(), r.Floor
+		if r.Cell == nil {
+			floor = f.FloorWithHolds(floor)
+		}
+		if floor == 0 {
+			break
+		}
+		reason := restore.Unserved(nodes.holders(), nodes.Stranded, sweep.Everywhere, floor)
+		if hold := f.HoldBelow(floor); reason != "" && hold != "" {
+			reason = hold
+		}
+		if reason == "" && r.Floor > r.Scope.Through+1 && f.MayBeWithdrawing(r.Scope) {
 			reason = fmt.Sprintf("release %d may withdraw a migration, and has yet to reach every cell", f.Newest().Number)
 		}
 		if reason == "" {

@@ -7,6 +7,7 @@ import (
 	"sluice.dev/sluice/internal/engine/nodelog"
 	"sluice.dev/sluice/internal/engine/shelf"
 	"sluice.dev/sluice/internal/protocol/control"
+	"sluice.dev/sluice/internal/protocol/keyspace"
 )
 
 // reporter describes the engine to its controller.
@@ -58,6 +59,14 @@ func (r *reporter) report(o control.ReportOrder) control.Report {
 func (r *reporter) describe(h *holding, s *control.Storage) control.RangeLoad {
 	h.mu.Lock()
 	load := control.RangeLoad{Range: h.span, Cells: h.living, Bytes: h.tailBytes, Requests: h.requests.Load(), Busy: time.Duration(h.busy.Load()), Revision: h.record.Revision}
+	if h.living == 1 {
+		for name, c := range h.cells {
+			if c.size > 0 {
+				load.Only = keyspace.HashOf(name)
+				break
+			}
+		}
+	}
 	if h.stock.partial {
 		load.WorkingSet, load.DiskBytes = 1+uint64(h.stock.noted.savedAt), h.stock.noted.bytes
 	}

@@ -169,6 +169,8 @@ type RangeLoad struct {
 	Cells    int            `json:"c"`
 	Bytes    int64          `json:"b"`
 	Requests uint64         `json:"q"`
+	// Only is the hash of its cell, if it has just one. A program of 0.5.0 does not say.
+	Only keyspace.Hash `json:"o,omitempty,string"`
 	// Busy adds up the time that its transactions took, without their waits for the store.
 	Busy time.Duration `json:"t,omitempty"`
 	// Revision is that of its lease.

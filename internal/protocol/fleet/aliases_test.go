@@ -53,7 +53,7 @@ rollout:
       percent: 90
 env: {<<: {A: merged, B: merged}, B: own}
 `)
-	want := []Stage{{10, time.Minute, true}, {50, time.Minute, true}, {90, 2 * time.Minute, true}}
+	want := []Stage{{"", 10, time.Minute, true}, {"", 50, time.Minute, true}, {"", 90, 2 * time.Minute, true}}
 	if !slices.Equal(file.Rollout.Stages, want) || !maps.Equal(file.Env, map[string]string{"A": "merged", "B": "own"}) {
 		t.Errorf("got %v and %v", file.Rollout.Stages, file.Env)
 	}

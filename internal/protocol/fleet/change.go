@@ -29,6 +29,9 @@ func (f Fleet) Apply(file File, id string, now time.Time) (Fleet, error) {
 	if !f.Exists() {
 		f = Fleet{ID: id, Name: file.Name, Created: now, FixedTimes: true, Depth: keyspace.InitialDepth(min(file.Nodes.Max, mostGrowth*file.Nodes.Min))}
 	}
+	if err := f.checkHolds(file.Spec); err != nil {
+		return f, err
+	}
 	f = f.withSpec(file.Spec)
 	config := f.Config
 	config.Limits, config.StrictReads = file.Limits, file.StrictReads
@@ -61,6 +64,7 @@ func (f Fleet) reconfigure(config Config, cause string, now time.Time) (Fleet, e
 
 // Deploy makes the next release. Any pause holds that too.
 func (f Fleet) Deploy(digest, cause string, options Options, now time.Time) Fleet {
+	f.Queued = nil
 	return f.add(Release{Digest: digest, Cause: cause, Options: options}, now)
 }
 

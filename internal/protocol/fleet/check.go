@@ -93,7 +93,15 @@ func (f File) problem() (key, problem string) {
 		rules = append(rules, rule{"feed.url", want == "", want})
 	}
 	below := 0
+	if key, want := f.Groups.problem(); want != "" {
+		rules = append(rules, rule{key, false, want})
+	}
 	for i, stage := range rollout.Stages {
+		if stage.Group != "" {
+			want := groupStageProblem(stage, rollout.Stages[:i], f.Groups)
+			rules = append(rules, rule{stageKey(i), want == "", want})
+			continue
+		}
 		rules = append(rules, rule{stageKey(i), below < stage.Percent && stage.Percent < 100, fmt.Sprintf("want a share above %d%% and below 100%%", below)})
 		below = stage.Percent
 	}

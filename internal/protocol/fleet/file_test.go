@@ -81,7 +81,7 @@ env: {VERSION: 1.10, ZIP: 00713, DEBUG: no, EMPTY: ""}
 `)
 	got := []any{file.Rollout.Stages, file.Rollout.BytesPerSecond, file.Rollout.Thresholds.ErrorRate, file.Autoscale.CPU, file.Previews.MaxTTL, file.Limits.Memory, file.Env}
 	want := []any{
-		[]Stage{{10, 3 * time.Second, false}, {50, 0, true}},
+		[]Stage{{"", 10, 3 * time.Second, false}, {"", 50, 0, true}},
 		Bytes(1.5e9), Share(0.005), Share(0.5), 7 * 24 * time.Hour, Bytes(512 << 20),
 		map[string]string{"VERSION": "1.10", "ZIP": "00713", "DEBUG": "no", "EMPTY": ""},
 	}

@@ -54,9 +54,9 @@ func envChanges(present, wanted map[string]string) []string {
 // keyChanges compares the values of one key of a fleet file, or of all keys in a section.
 func keyChanges(key string, present, wanted reflect.Value) (changes []string) {
 	switch {
-	case reflect.DeepEqual(present.Interface(), wanted.Interface()), present.Kind() == reflect.Slice && present.Len()+wanted.Len() == 0:
+	case reflect.DeepEqual(present.Interface(), wanted.Interface()), isList(present) && present.Len()+wanted.Len() == 0:
 		return nil
-	case present.Kind() == reflect.Slice:
+	case isList(present):
 		return []string{"changes " + key}
 	case !isSection(present):
 		return []string{fmt.Sprintf("changes %s from %s to %s", key, asWritten(present.Interface()), asWritten(wanted.Interface()))}
@@ -69,6 +69,8 @@ func keyChanges(key string, present, wanted reflect.Value) (changes []string) {
 	}
 	return changes
 }
+
+func isList(v reflect.Value) bool { return v.Kind() == reflect.Slice || v.Kind() == reflect.Map }
 
 func asWritten(value any) string {
 	switch v := value.(type) {

@@ -55,6 +55,10 @@ type Fleet struct {
 	DamageKnown time.Time `json:"damageKnown,omitzero"`
 	// Promoted counts the newest release's stops that an operator has let it leave.
 	Promoted int `json:"promoted,omitempty"`
+	// Holds has at most one for each group, in their order.
+	Holds []Hold `json:"holds,omitempty"`
+	// Queued is the deploy that waits for the rollout under way, if any.
+	Queued *Queued `json:"queued,omitempty"`
 	// Accepted has the differences that the newest release need not wait for, since they were accepted for its program.
 	Accepted []Acceptance `json:"accepted,omitempty"`
 	// Interrupted is the last trial that did not reach its end.
@@ -137,6 +141,12 @@ type Release struct {
 	OptionsOf int `json:"optionsOf,omitempty"`
 	// Watched marks a rollback to something that has not passed every stop. It spreads as a deploy does.
 	Watched bool `json:"watched,omitempty"`
+	// EndsHold marks one that brings the newest program to groups that were held.
+	EndsHold bool `json:"endsHold,omitempty"`
+	// QueuedAs is the id of the request that queued it, if one did.
+	QueuedAs string `json:"queuedAs,omitempty"`
+	// PromotedGroups has those whose manual stages an operator has let it leave.
+	PromotedGroups []string `json:"promotedGroups,omitempty"`
 	// Resets has a preview emptied if the release's migrations disagree with those that cells may have applied.
 	Resets bool `json:"resets,omitempty"`
 	// Forced lets its migrations disagree with those that cells may have applied.
@@ -153,6 +163,9 @@ type Release struct {
 // SkipsStops reports whether the release may spread with no watch and no stages. Only a
 // rollback may, and only to a program and settings that have passed them all.
 func (r Release) SkipsStops() bool { return r.RollbackTo != 0 && !r.Watched }
+
+// SkipsStages reports whether the release has no stop but its canary.
+func (r Release) SkipsStages() bool { return r.Urgent || r.EndsHold }
 
 // Options are a deploy's wishes for its rollout.
 type Options struct {
@@ -250,8 +263,10 @@ func (f Fleet) add(release Release, now time.Time) Fleet {
 
 	if completed, ok := f.lastCompleted(); ok {
 		oldest := min(completed.Number, release.Number-keptReleases+1)
-		f.Releases = slices.DeleteFunc(f.Releases, func(r Release) bool { return r.Number < oldest })
-		f.Progress.States = slices.DeleteFunc(slices.Clone(f.Progress.States), func(s State) bool { return s.Release < oldest })
+		// Safeguard: a held release stays in the history.
+		dropped := func(number int) bool { return number < oldest && !f.Progress.Keeps(number) }
+		f.Releases = slices.DeleteFunc(f.Releases, func(r Release) bool { return dropped(r.Number) })
+		f.Progress.States = slices.DeleteFunc(slices.Clone(f.Progress.States), func(s State) bool { return dropped(s.Release) })
 	}
 	return f
 }

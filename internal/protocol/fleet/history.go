@@ -25,5 +25,5 @@ func (f Fleet) WithProgress(p Progress) Fleet {
 		_, has := p.find(r.Number)
 		return had && !has
 	})
-	return f.resetIfRefused()
+	return f.droppedByVerdict(was).resetIfRefused()
 }

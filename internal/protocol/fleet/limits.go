@@ -31,7 +31,7 @@ func (f Fleet) GatewayLimits() Limits {
 		first = b.Release
 	}
 	for _, r := range f.Releases {
-		if r.Number >= first {
+		if r.Number >= first || f.Progress.Keeps(r.Number) {
 			limits.Body, limits.Message = max(limits.Body, r.Config.Limits.Body), max(limits.Message, r.Config.Limits.Message)
 		}
 	}

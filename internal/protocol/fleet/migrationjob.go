@@ -85,7 +85,7 @@ func (f Fleet) MigrationObstacle(restore *RestoreStatus) string {
 		return "nothing has been deployed"
 	case verdict != "":
 		return fmt.Sprintf("release %d was judged bad, so roll back or deploy a fix first", newest)
-	case rollout.Release != newest || rollout.Ended.IsZero():
+	case (rollout.Release != newest || rollout.Ended.IsZero()) && !f.Newest().EndsHold: // A job waits for the end of a hold.
 		return fmt.Sprintf("release %d is still being rolled out", newest)
 	case restore != nil && restore.Running():
 		return fmt.Sprintf("restore %d is under way", restore.Number)

@@ -12,6 +12,8 @@ type Seen struct {
 	Release int    `json:"release,omitempty"`
 	// Stage is the percent of the stage at which the rollout stood, or to which it was going.
 	Stage int `json:"stage,omitempty"`
+	// Group is in place of Stage, for a group's stage.
+	Group string `json:"group,omitempty"`
 	// Verdicts counts the times that the release had been judged bad.
 	Verdicts int `json:"verdicts,omitempty"`
 	// Differences counts those that the release's comparison had shown.
@@ -27,6 +29,9 @@ func (f Fleet) Seen() Seen {
 	}
 	if rollout.Ended.IsZero() && 0 < rollout.Passed && rollout.Passed <= len(stages) {
 		seen.Stage = stages[rollout.Passed-1].Percent
+	}
+	if stage, pending := f.NextGroupStage(rollout); pending {
+		seen.Group = stage.Group
 	}
 	if seen.Verdicts = rollout.Pardons; f.Progress.Verdict(seen.Release) != "" {
 		seen.Verdicts++
@@ -104,6 +109,9 @@ func (o Order) Promote(f Fleet) (Fleet, error) {
 	rollout := f.Progress.Rollout
 	if verdict := f.Verdict(f.Newest()); verdict != "" {
 		return f, conflict("release %d was judged bad (%s)", rollout.Release, verdict)
+	}
+	if o.Seen.Group != "" {
+		return f.promoteGroup(o.Seen.Group)
 	}
 	for i, stage := range f.Stages() {
 		switch stop := i + 1; {

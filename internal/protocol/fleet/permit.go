@@ -121,6 +121,8 @@ func (f Fleet) waiverIn(next Fleet) string {
 		return "overrule its verdict"
 	case next.Promoted > f.Promoted && slices.Equal(next.Stages(), f.Stages()): // Other stages are counted anew.
 		return "promote it"
+	case len(next.Newest().PromotedGroups) > len(f.Newest().PromotedGroups):
+		return "promote it"
 	case before != nil && (after == nil || after.Unaccepted < before.Unaccepted):
 		return "accept its differences"
 	case !next.DamageKnown.Equal(f.DamageKnown):

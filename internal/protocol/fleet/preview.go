@@ -59,7 +59,7 @@ func (f Fleet) DeployPreview(parent Fleet, o PreviewOrder, id string, now time.T
 	f.Spec = parent.Spec
 	f.Spec.Nodes, f.Spec.Domains = Nodes{Min: 1, Max: 1}, nil
 	f.Spec.Team = TeamPolicy{}
-	f.Spec.Feed, f.Spec.Notify = Feed{}, nil
+	f.Spec.Feed, f.Spec.Notify, f.Spec.Groups = Feed{}, nil, nil
 	policy := &f.Spec.Rollout
 	policy.Rehearse, policy.Watch, policy.Stages, policy.Checks = 0, 0, nil, nil
 

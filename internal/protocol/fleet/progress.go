@@ -40,6 +40,8 @@ type Progress struct {
 	MigrationCounts map[int]int `json:"migrationCounts,omitempty"`
 	// Parted has a range from each piece of the node from which a canary was taken. Their holders count as one node.
 	Parted []keyspace.Range `json:"parted,omitempty"`
+	// Kept says, in order, which releases have the cells of held groups, and which earlier ones than the last completed have others.
+	Kept []Kept `json:"kept,omitempty"`
 	// Claim is the one disruptive step that may be under way.
 	Claim *Claim `json:"claim,omitempty"`
 	// Next names nodes that the following steps of the rollout may empty before their own claims are saved.
@@ -66,6 +68,9 @@ type Rollout struct {
 	Watched Watched      `json:"watched,omitzero"`
 	Doubts  []CheckDoubt `json:"checkDoubts,omitempty"`
 	Held    Held         `json:"held,omitzero"`
+	// GroupsPassed has the groups whose stages are behind it, and GroupSteps counts the steps up to the last of those.
+	GroupsPassed []string `json:"groupsPassed,omitempty"`
+	GroupSteps   int      `json:"groupSteps,omitempty"`
 	// Sampled says that requests have been rehearsed.
 	Sampled bool `json:"sampled,omitempty"`
 	// Comparison is set once the release has been compared with the one that it replaces.

@@ -19,6 +19,8 @@ type Receipt struct {
 	Newest int `json:"newest,omitempty"`
 	// Unchanged says that the fleet was already as the request asked.
 	Unchanged bool `json:"unchanged,omitempty"`
+	// Queued says that it queued a deploy.
+	Queued bool `json:"queued,omitempty"`
 	// Event tells of the request. It is saved in the same swap as the change, and whichever controller leads copies
 	// it to the fleet's events. It is nil if nothing changed, or if Sluice 0.2.0 saved the receipt.
 	Event *Event `json:"event,omitempty"`
@@ -80,6 +82,7 @@ func (f Fleet) Once(request string, change func(Fleet) (Fleet, error)) (Fleet, e
 		return f, conflict("this command or its key has been used for %s, which was deleted or expired afterwards: nothing has changed, and a new preview needs a new key", next.Name)
 	}
 	receipt := Receipt{Request: request, Newest: next.Newest().Number, Unchanged: reflect.DeepEqual(next, f)}
+	receipt.Queued = next.Queued != nil && next.Queued != f.Queued
 	if next.Newest().Number != f.Newest().Number {
 		receipt.Release = next.Newest().Number
 	}

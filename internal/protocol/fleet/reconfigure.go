@@ -69,7 +69,7 @@ func (o Order) Reconfigure(f Fleet, now time.Time, change func(Fleet) (Fleet, er
 			next.Releases[len(next.Releases)-1].Urgent = o.Urgent
 		case !back.Unchanged: // The live release has these settings, so nothing calls for a rollback.
 			next.Config, next.Releases, next.Promoted, next.Progress, next.PausedAt = f.Config, f.Releases, f.Promoted, f.Progress, f.PausedAt
-			back = RollbackPlan{Unchanged: true}
+			next.Queued, back = f.Queued, RollbackPlan{Unchanged: true}
 		}
 		return next, nil
 	})

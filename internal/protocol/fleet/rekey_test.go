@@ -53,7 +53,11 @@ func TestRekeyingKnowsEachPlaceOfASecret(t *testing.T) {
 		}
 	}
 	walk("", reflect.TypeFor[Fleet](), nil)
-	known := []string{".Config.Secrets", ".Config.Shared.Secrets", ".Releases.Config.Secrets", ".Releases.Config.Shared.Secrets", ".ForPreviews.Secrets"}
+	known := []string{
+		".Config.Secrets", ".Config.Shared.Secrets", ".Releases.Config.Secrets", ".Releases.Config.Shared.Secrets",
+		".Queued.Release.Config.Secrets", ".Queued.Release.Config.Shared.Secrets", // These are always empty.
+		".ForPreviews.Secrets",
+	}
 	if !slices.Equal(places, known) {
 		t.Errorf("a fleet has secrets at %v, and Rekeyed knows of %v", places, known)
 	}

@@ -138,7 +138,7 @@ func (f Fleet) ApplyRollback(plan RollbackPlan, now time.Time) Fleet {
 }
 
 func (f Fleet) withRollback(plan RollbackPlan, now time.Time) Fleet {
-	f.Config = plan.release.Config
+	f.Config, f.Queued = plan.release.Config, nil
 	return f.add(plan.release, now)
 }
 
@@ -153,6 +153,8 @@ func (f Fleet) rollbackTarget(to int) (Release, error) {
 	latest := f.Newest().Number - 1
 	for _, r := range slices.Backward(f.Releases) {
 		switch {
+		case r.EndsHold && r.Number == latest+1 && f.Progress.Reached(r.Number): // It is one with the release before it.
+			latest--
 		case r.Number <= latest && f.proven(r) && !f.failsOnTrial(r):
 			return r, nil
 		case r.RollbackTo != 0 && (f.Progress.Reached(r.Number) || f.returnsToProven(r)): // What it has undone stays undone, even if it is judged bad.

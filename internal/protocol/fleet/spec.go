@@ -23,6 +23,7 @@ type Spec struct {
 	Autoscale Autoscale  `json:"autoscale" yaml:"autoscale"`
 	Previews  Previews   `json:"previews" yaml:"previews"`
 	Team      TeamPolicy `json:"policy,omitzero" yaml:"policy"`
+	Groups    Groups     `json:"groups,omitempty" yaml:"groups"`
 	// Domains are the fleet's host names, besides the one under the cluster's domain. A preview has none.
 	Domains []string `json:"domains,omitempty" yaml:"domains"`
 	Feed    Feed     `json:"feed,omitzero" yaml:"feed"`
@@ -58,7 +59,7 @@ type Policy struct {
 	Canary Share `json:"canary" yaml:"canary"`
 	// Watch is how long the rollout stops after the canary.
 	Watch time.Duration `json:"watch" yaml:"watch"`
-	// Stages are the later stops, in rising order.
+	// Stages has those of groups, which come before the canary, and then the later stops, in rising order.
 	Stages []Stage `json:"stages,omitempty" yaml:"stages"`
 	// Checks are asked at each stop.
 	Checks []Check `json:"checks,omitempty" yaml:"checks"`
@@ -107,8 +108,9 @@ func (p Policy) StepNodes(size int) int {
 	return max(p.Width, min(nodes, cmp.Or(p.Surge, nodes)))
 }
 
-// Stage is a stop of a rollout, once Percent of the fleet is on the release.
+// Stage is a stop of a rollout, once Percent of the fleet is on the release, or else just the cells of Group.
 type Stage struct {
+	Group   string        `json:"group,omitempty" yaml:"group"`
 	Percent int           `json:"percent" yaml:"percent"`
 	Watch   time.Duration `json:"watch" yaml:"watch"`
 	// Manual holds the rollout after the watch, until an operator promotes it.

@@ -5,18 +5,18 @@ import "slices"
 // The record counts the stops that a release has passed or may leave: the canary, and then the stages in their order.
 // What was passed or promoted is a share of the cells, though, so the counts must follow each change of the stages.
 
-// Stages returns those at which the newest release stops.
+// Stages returns those at which the newest release stops after its canary.
 func (f Fleet) Stages() []Stage {
-	if f.Newest().Urgent {
+	if f.Newest().SkipsStages() {
 		return nil
 	}
-	return f.Spec.Rollout.Stages
+	return f.Spec.Rollout.ShareStages()
 }
 
 // withSpec returns the fleet under another spec. Its releases have passed the stages that lie within those that they
 // had passed, and no others. A promotion that has yet to be used stands only if its stage is still the next.
 func (f Fleet) withSpec(spec Spec) Fleet {
-	was, is := f.Spec.Rollout.Stages, spec.Rollout.Stages
+	was, is := f.Spec.Rollout.ShareStages(), spec.Rollout.ShareStages()
 	f.Spec = spec
 	if slices.Equal(was, is) {
 		return f

@@ -71,7 +71,7 @@ type Status struct {
 	AwaitsPromotion bool `json:"awaitsPromotion,omitempty"`
 	// AwaitsAcceptance means that the rollout waits for the differences in Rollout.Comparison to be accepted.
 	AwaitsAcceptance bool `json:"awaitsAcceptance,omitempty"`
-	// Moved is the share of the key space that is on Release, from 0 to 1.
+	// Moved is the share of the key space that is on Release, from 0 to 1. Held groups do not count.
 	Moved      float64 `json:"moved"`
 	Cells      int     `json:"cells"`
 	Size       int     `json:"size"`
@@ -92,6 +92,10 @@ type Status struct {
 	Stops []Stop `json:"stops,omitempty"`
 	// Checks has each of rollout.checks, until Release has every cell.
 	Checks []CheckStatus `json:"checks,omitempty"`
+	// Groups has those of the fleet file, in order.
+	Groups []GroupStatus `json:"groups,omitempty"`
+	// Queued is the deploy that waits, if any.
+	Queued *QueueStatus `json:"queued,omitempty"`
 	// Rehearsal is what this leader has seen of Release's.
 	Rehearsal *Rehearsal `json:"rehearsal,omitempty"`
 	// Restore is the latest of the fleet's cells, if there has been one.
@@ -116,6 +120,8 @@ type Status struct {
 // Stop is a place at which a rollout waits: the rehearsal of requests, the canary or a stage.
 type Stop struct {
 	Name string `json:"name"`
+	// Group is set for a group's stage, which has no Share.
+	Group string `json:"group,omitempty"`
 	// Share is how much of the fleet is on the release there: at most for the canary, and at least for a stage.
 	Share  float64       `json:"share"`
 	Watch  time.Duration `json:"watch"`

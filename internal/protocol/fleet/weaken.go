@@ -29,6 +29,11 @@ func (s Spec) weakerKey(old Spec) string {
 			return "rollout." + key
 		}
 	}
+	for _, stage := range was.Stages {
+		if !keepsAll(s.Groups[stage.Group], old.Groups[stage.Group], isSame) {
+			return "groups." + stage.Group
+		}
+	}
 	return ""
 }
 

@@ -95,6 +95,9 @@ func Peers(f *diagnose.Fleet, release int, except *node) diagnose.Nodes {
 	peers := f.Holders.Filter(func(n *node) bool {
 		return n != except && n.Release == release && n.IsWell() && !f.Leaving(n) && !n.On.Drained
 	})
+	if ordinary := peers.Filter(func(n *node) bool { return !n.Apart }); len(ordinary) > 0 {
+		peers = ordinary
+	}
 	if sound := peers.Filter(func(n *node) bool { return n.On.Sound() }); len(sound) > 0 {
 		peers = sound
 	}

@@ -82,7 +82,7 @@ func (p planner) replacements() (needs []place.Need) {
 		switch _, known := p.Record.Release(n.Release); {
 		case !known: // Its record is damaged. Every holder has reached the last completed release.
 			r.Release = cmp.Or(p.Record.Progress.LastCompleted(), p.Newest.Number)
-		case p.rescues(n), p.curable(n.Release, p.CannotKeep(n) && !p.leftToPeers(n)) && allowance.RepairMayMove(n.Release):
+		case p.rescues(n), !n.OnHold && p.curable(n.Release, p.CannotKeep(n) && !p.leftToPeers(n)) && allowance.RepairMayMove(n.Release):
 			r.Release, r.StartedSince, allowance = p.Newest.Number, p.witnessesFrom(n.Release), allowance.After(n.Share)
 		case n.Exited != 0:
 			r.NotBefore = n.Exited + timing.Restart.After(line.Strikes-1)
@@ -120,7 +120,7 @@ func (p planner) rescues(n *node) bool {
 	noTaker := p.CannotStart(n.Release) && len(p.peersFor(n, n.Release)) == 0
 	// Safeguard: rescuing only stranded cells.
 	stranded := p.KeepsDying(n) || noTaker
-	return stranded && p.Failing(n.Release) && p.Rollout.Allowance.MayRescue()
+	return stranded && !p.StaysBehind(n) && p.Failing(n.Release) && p.Rollout.Allowance.MayRescue()
 }
 
 // mayDraw reports whether a repair may draw on the allowance. While a stop lies ahead, that is right only if no other move may be going on.

@@ -58,7 +58,13 @@ func (p planner) unheldAt(floor int) []keyspace.Range {
 }
 
 // ownRelease returns the release that unheld ranges with some floor stay on, if it runs.
-func (p planner) ownRelease(floor int) int { return max(floor, p.Record.Progress.LastCompleted()) }
+func (p planner) ownRelease(floor int) int {
+	// Safeguard: a held range that has lost its holder stays on its release.
+	if p.Record.Progress.Keeps(floor) {
+		return floor
+	}
+	return max(floor, p.Record.Progress.LastCompleted())
+}
 
 // releaseFor returns the release that is to serve unheld ranges with some floor.
 func (p planner) releaseFor(floor int) int {
@@ -66,8 +72,8 @@ func (p planner) releaseFor(floor int) int {
 	cure := p.curable(release, p.CannotRun(release)) && p.mayDraw()
 	direct := len(p.Holders) == 0 && !p.Rehearsed // A step would only move them again.
 	stranded := p.Failing(release) && p.CannotStart(release) && len(place.Peers(p.Fleet, release, nil)) == 0
-	allowance := p.Rollout.Allowance
-	if release == 0 || (direct || cure) && allowance.RepairMayMove(release) || stranded && allowance.MayRescue() {
+	allowance, held := p.Rollout.Allowance, slices.ContainsFunc(p.unheldAt(floor), p.IsHeldRange)
+	if release == 0 || (direct || cure) && !held && allowance.RepairMayMove(release) || stranded && allowance.MayRescue() {
 		return p.Newest.Number
 	}
 	return release
@@ -82,7 +88,7 @@ func (p planner) stillborn(release int) bool {
 
 // providers asks for the nodes that the fleet lacks, or for one more if no holder may take the ranges.
 func (p planner) providers(release, floor int) []place.Need {
-	missing, why := p.Size-len(p.Holders)+p.Rollout.Parted.Extra()-p.Arriving, "to serve ranges that have no holder"
+	missing, why := p.Size-p.Sized()+p.Rollout.Parted.Extra()-p.Arriving, "to serve ranges that have no holder"
 	if missing <= 0 && len(place.Peers(p.Fleet, release, nil))+p.Arriving == 0 {
 		missing, why = 1, "to serve ranges that no running node may"
 	}

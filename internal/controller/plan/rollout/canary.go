@@ -50,13 +50,13 @@ func rateOf(n *node) (perSecond float64) {
 // canary picks the ranges that a canary gets next, if it has room for some share of the key space.
 func canary(f *diagnose.Fleet, candidates []weight, room float64) []keyspace.Range {
 	policy := f.Record.Spec.Rollout
-	left := canaryRoom{share: room, begins: !f.Holders.Any(f.IsNew), proving: float64(policy.Thresholds.MinRequests) / timing.Growth.Seconds()}
+	left := canaryRoom{share: room, begins: !f.Holders.Any(f.IsExposed), proving: float64(policy.Thresholds.MinRequests) / timing.Growth.Seconds()}
 	var gets float64
 	for _, n := range f.Holders {
 		held, perSecond := float64(n.Said().Storage.Cells), rateOf(n)
 		left.cells += float64(policy.Canary) * held
 		left.perSecond += float64(policy.Canary) * perSecond
-		if f.IsNew(n) {
+		if f.IsExposed(n) {
 			left.cells -= held
 			gets += perSecond
 		}

@@ -28,7 +28,7 @@ func (s *State) Finished(settled bool, wanted func(*node) bool) Finish {
 	if doubt := s.lastDoubt(); doubt != nil {
 		return Finish{LeftOver: doubt}
 	}
-	leftOver, served := s.leftOver(wanted), s.f.Moved() >= 1
+	leftOver, served := s.leftOver(wanted), s.f.Arrived() >= 1
 	// Safeguard: a release has every cell before the old nodes are gone.
 	return Finish{Completed: served && s.Phase != Ending, Ended: served && leftOver == nil, LeftOver: leftOver}
 }
@@ -66,7 +66,7 @@ func (s *State) leftOver(wanted func(*node) bool) wait.Reason {
 func (s *State) Complete(next fleet.Progress) fleet.Progress {
 	next.Rollout.Unproven = wait.Text(s.Lacks)
 	next = next.After(s.Release, fleet.Completed{})
-	next.MigrationCounts = migrationCounts(next, s.f.Holders[0])
+	next.MigrationCounts = migrationCounts(next, s.f.Holders.Find(s.f.IsNew))
 	if next.Baseline == nil { // There is nothing to compare it with.
 		return next.EndTrial()
 	}
@@ -82,11 +82,11 @@ func (s *State) End(next fleet.Progress) fleet.Progress {
 // Baseline returns what the record is to keep of the old release. It is saved with the claim that takes
 // the old release's last cells, and again once those have moved, so it costs no swap before the judging is over.
 func Baseline(f *diagnose.Fleet, saved *fleet.Baseline, claim *fleet.Claim, completed bool) *fleet.Baseline {
-	staysOld := func(n *node) bool { return n.Release == f.Predecessor() && !n.EmptiedBy(claim.Transfers) }
+	staysOld := func(n *node) bool { return n.Release == f.Predecessor() && !n.OnHold && !n.EmptiedBy(claim.Transfers) }
 	switch {
 	case f.Trial == nil, !f.JudgedAfterwards(), f.Reached():
 	case saved != nil && saved.Release != f.Trial.Old: // The predecessor never ended its own trial, and so sets no standard.
-	case saved == nil && f.Moved() >= 1: // No step took the last of them.
+	case saved == nil && f.Arrived() >= 1: // No step took the last of them.
 		return f.Trial.Baseline()
 	case completed, claim != nil && claim.Purpose == fleet.ForRollout && !f.Holders.Any(staysOld):
 		return f.Trial.Baseline()

@@ -33,7 +33,7 @@ func partedOf(s *State) (p Parted) {
 	for _, mark := range f.Record.Progress.Parted {
 		if n := holderOf(f, mark); n == nil {
 			p.Missing = true
-		} else if !p.has(n) {
+		} else if !p.has(n) && !n.Apart {
 			p.Members = append(p.Members, n)
 		}
 	}

@@ -15,8 +15,13 @@ import (
 
 // This file has the places at which a release stands, and what it waits for there. The gates decide when it leaves one.
 
-// nextStop returns the first stop that the release has not passed, if there is one: the canary, then each stage.
-func (s *State) nextStop() (fleet.Stage, bool) { return s.stopAfter(s.Passed) }
+// nextStop returns the first stop that the release has not passed, if there is one: each group's stage, the canary, then each other stage.
+func (s *State) nextStop() (fleet.Stage, bool) {
+	if s.beforeGroup() {
+		return s.group.Stage, true
+	}
+	return s.stopAfter(s.Passed)
+}
 
 func (s *State) stopAfter(passed int) (fleet.Stage, bool) {
 	stages := s.f.Record.Stages()
@@ -34,6 +39,9 @@ func (s *State) stopAfter(passed int) (fleet.Stage, bool) {
 
 // StandsAtStop reports whether the release has the share of its next stop, and its rollout has not ended.
 func (s *State) StandsAtStop() bool {
+	if s.beforeGroup() {
+		return s.group.reached
+	}
 	stop, ok := s.nextStop()
 	return ok && s.Ended.IsZero() && s.share > 0 && s.share >= s.shareAt(stop)
 }
@@ -49,7 +57,11 @@ func (s *State) BeforeOrAtCanary() bool { return s.Passed == 0 }
 
 // PassStop lets the release past the stop at which it stands. It may have the share of the next already.
 func (s *State) PassStop() {
-	s.Passed++
+	if s.beforeGroup() {
+		s.passGroupStage()
+	} else {
+		s.Passed++
+	}
 	s.doubt, s.Watching, s.Promotion, s.Watched = nil, nil, nil, fleet.Watched{}
 	s.standAtStop()
 	s.sumUp()
@@ -67,7 +79,7 @@ func (s *State) standAtStop() {
 	}
 	if stood < stop.Watch {
 		s.Watching = watching{stop, stop.Watch - stood}
-	} else if stop.Manual && s.f.Record.Promoted <= s.Passed {
+	} else if stop.Manual && !s.promoted(stop) {
 		s.Promotion = unpromoted{stop}
 	}
 	s.Checks = checksOf(s.f, s.Watching == nil && s.Promotion == nil)
@@ -76,6 +88,9 @@ func (s *State) standAtStop() {
 // watch returns for how long the release has been watched at its stop. A new leader goes on from what the last one saved.
 func (s *State) watch(stop fleet.Stage) time.Duration {
 	last, at := s.Memo.Watch, Place{s.Release, s.Pardons, stop.Percent}
+	if s.beforeGroup() {
+		at.After = -1 - len(s.GroupsPassed)
+	}
 	here := fleet.Watched{Stop: stopName(stop), Pardons: s.Pardons, For: s.Watched.For}
 	if last.Counted == 0 && here == s.Watched {
 		last = Watch{At: at, Stood: here.For}
@@ -83,11 +98,18 @@ func (s *State) watch(stop fleet.Stage) time.Duration {
 	if unmonitored(s.f) {
 		last.Counted = s.f.Now
 	}
-	s.Memo.Watch, s.Watched = last.after(s.f, at, s.BeforeOrAtCanary()), fleet.Watched{}
+	s.Memo.Watch, s.Watched = last.after(s.f, at, s.BeforeOrAtCanary() && !s.beforeGroup()), fleet.Watched{}
 	if here.For = min(s.Memo.Watch.Stood.Truncate(timing.SaveWatch), stop.Watch); here.For > 0 && stop.Watch > timing.SaveWatch {
 		s.Watched = here
 	}
 	return s.Memo.Watch.Stood
+}
+
+func (s *State) promoted(stop fleet.Stage) bool {
+	if stop.Group != "" {
+		return slices.Contains(s.f.Newest.PromotedGroups, stop.Group)
+	}
+	return s.f.Record.Promoted > s.Passed
 }
 
 // tryCanary doubts the canary for as long as more evidence is both needed and likely to come.
@@ -104,7 +126,7 @@ func (s *State) tryCanary(stood time.Duration) {
 	}
 }
 
-// Place tells one wait of a rollout from the others. After is its stop's percent, or counts the steps that came before it.
+// Place tells one wait of a rollout from the others. After is its stop's percent, or counts the steps that came before it. It is negative for a group's stage.
 type Place struct{ Release, Pardons, After int }
 
 // Watch times one wait. By the instant Counted, the release had been seen serving At that place for Stood.
@@ -148,9 +170,10 @@ func (s *State) Stops(samples bool) (stops []fleet.Stop) {
 		passed := s.Steps > 0 || s.Sampled && s.Verdict == "" && s.Comparing == nil && s.Differing == nil
 		stops = append(stops, fleet.Stop{Name: "the rehearsal", Watch: policy.Rehearse, State: state(passed, true)})
 	}
+	stops = append(stops, s.groupStops()...)
 	for i, stage := range slices.Concat([]fleet.Stage{{Watch: policy.Watch}}, s.f.Record.Stages()) {
 		stop := fleet.Stop{Name: stopName(stage), Share: float64(stage.Percent) / 100, Watch: stage.Watch, Manual: stage.Manual}
-		stop.State = state(i < s.Passed, i == s.Passed && s.StandsAtStop())
+		stop.State = state(i < s.Passed, i == s.Passed && s.StandsAtStop() && !s.beforeGroup())
 		if i == 0 {
 			stop.Share = float64(policy.Canary)
 		}
@@ -160,6 +183,9 @@ func (s *State) Stops(samples bool) (stops []fleet.Stop) {
 }
 
 func stopName(stage fleet.Stage) string {
+	if stage.Group != "" {
+		return "the group " + stage.Group
+	}
 	if stage.Percent == 0 {
 		return "the canary"
 	}

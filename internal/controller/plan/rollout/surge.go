@@ -37,7 +37,7 @@ func (s *State) EarlyStarts() int {
 	stop, ahead := s.nextStop()
 	_, another := s.stopAfter(s.Passed + 1)
 	soonOver := !another && !stop.Manual && s.StandsAtStop() && stop.Watch-s.Memo.Watch.Stood <= timing.EarlyBy
-	if s.Steps == 0 || s.Unhealthy != nil || ahead && !soonOver {
+	if s.Steps == 0 || s.beforeGroup() || s.Unhealthy != nil || ahead && !soonOver {
 		return 0
 	}
 	return timing.EarlyStarts

@@ -25,7 +25,7 @@ func (m Maker) rebalancing(moves []autoscale.Move) []Step {
 // relief moves costly ranges off overloaded nodes. While a rollout goes on, that would blur the comparison of the releases, so only growth relieves nodes.
 func (m Maker) relief(goal Goal) []Step {
 	replacingHosts := goal.Rollout.Open() && m.Fleet.Newest.ReplaceHosts // A cell might end on the host where it began.
-	if len(goal.Relief) == 0 || goal.Rollout.UnderWay() || replacingHosts || m.Fleet.CatchingUp() {
+	if len(goal.Relief) == 0 || goal.Rollout.UnderWay() && !goal.Rollout.Bakes() || replacingHosts || m.Fleet.CatchingUp() {
 		return nil
 	}
 	return m.advised(fleet.ForRelief, goal.Relief)

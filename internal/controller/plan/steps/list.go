@@ -14,8 +14,9 @@ import (
 
 // Goal is what a fleet's steps are to bring about.
 type Goal struct {
-	Rollout *rollout.State
-	Size    Size
+	Rollout    *rollout.State
+	Size       Size
+	Separation Separation
 	// Claimed counts the targets of the step under way that are still empty.
 	Claimed int
 	// Relief and Balance are the autoscaler's advice on load, which may be empty.
@@ -28,22 +29,28 @@ func (m Maker) List(goal Goal) (steps []Step) {
 	if len(f.Holders) == 0 || len(f.Unheld) > 0 {
 		return nil
 	}
-	steps = slices.Concat(m.evictions(), m.growth(goal), m.relief(goal), m.joinings(roll), m.successions(roll))
+	steps = slices.Concat(m.evictions(), m.growth(goal), m.relief(goal))
+	pressing := len(steps)
+	gatherings := m.gatherings(goal)
+	steps = slices.Concat(steps, m.joinings(roll), m.successions(roll))
 	switch {
 	// Safeguard: no shrinking step in a rollout.
-	case len(steps) > 0, roll.Open():
-	case len(f.Holders) > size.Nodes:
-		steps = append(steps, m.dispersal(fleet.ForShrink, shrinkVictim(f), fmt.Sprintf("to shrink to %d nodes: %s", size.Nodes, size.Why)))
-	case f.Arriving+goal.Claimed+f.Moving == 0:
+	case len(steps) > 0, roll.Open() && !roll.Bakes():
+	case f.Holders.Any(isLeavingGroups):
+	case f.Sized()-roll.Parted.Extra() > size.Nodes:
+		if victim := shrinkVictim(f, roll); victim != nil {
+			steps = append(steps, m.dispersal(fleet.ForShrink, victim, fmt.Sprintf("to shrink to %d nodes: %s", size.Nodes, size.Why)))
+		}
+	case f.Arriving+goal.Claimed+f.Moving == 0 && !roll.Open():
 		steps = m.rebalancing(goal.Balance)
 	}
-	return steps
+	return slices.Insert(steps, pressing, gatherings...)
 }
 
 // growth adds nodes, one a step unless the fleet is overloaded.
 func (m Maker) growth(goal Goal) []Step {
 	f, roll, size := m.Fleet, goal.Rollout, goal.Size
-	missing := size.Nodes - len(f.Holders) + roll.Parted.Extra() - f.Arriving - goal.Claimed
+	missing := size.Nodes - f.Sized() + roll.Parted.Extra() - f.Arriving - goal.Claimed
 	if missing <= 0 || f.Unknown > 0 && f.Moving == 0 {
 		// A step under way hides that nodes are missing. A succession would take theirs meanwhile, at each step of a rollout.
 		m.Pool.KeepForGrowth(roll.Parted.Extra())
@@ -58,7 +65,9 @@ func (m Maker) growth(goal Goal) []Step {
 	if ready < 0 {
 		return []Step{{Unready: offers[0].Unready()}}
 	}
-	donors := f.Holders.Filter(func(n *node) bool { return n.IsWell() && !f.Leaving(n) && n != roll.Parted.Heir && gives(n) })
+	donors := f.Holders.Filter(func(n *node) bool {
+		return n.IsWell() && !f.Leaving(n) && !n.Apart && n != roll.Parted.Heir && gives(n)
+	})
 	if urgent := m.urgentGrowth(donors, 1/float64(size.Nodes), offers); urgent != nil && need.Prefer == "" {
 		return urgent
 	}
@@ -114,7 +123,13 @@ func commonestRelease(f *diagnose.Fleet) int {
 }
 
 // shrinkVictim picks the node to do without: on the most crowded host, the one with the fewest cells. It spares an overloaded
-// node, which may have few cells because one of them needs it all.
-func shrinkVictim(f *diagnose.Fleet) *node {
-	return slices.MinFunc(place.PreferUnburdened(f.Holders), func(a, b *node) int { return cmp.Or(cmp.Compare(b.On.Holders, a.On.Holders), place.ByShare(a, b)) })
+// node, which may have few cells because one of them needs it all. What a group has left behind goes first. In a bake it spares the newest release, and may find none.
+func shrinkVictim(f *diagnose.Fleet, roll *rollout.State) *node {
+	able := place.PreferUnburdened(f.Holders.Filter(func(n *node) bool {
+		return !n.Apart && (!roll.Open() || !f.IsNew(n) && !slices.Contains(roll.Parted.Members, n) && len(place.Peers(f, n.Release, n).Filter(isSized)) > 0)
+	}))
+	if left := able.Find((*node).HasOnlySplinters); left != nil || len(able) == 0 {
+		return left
+	}
+	return slices.MinFunc(able, func(a, b *node) int { return cmp.Or(cmp.Compare(b.On.Holders, a.On.Holders), place.ByShare(a, b)) })
 }

@@ -5,7 +5,7 @@ import (
 
 	"sluice.dev/sluice/internal/controller/autoscale"
 	"sluice.dev/sluice/internal/controller/diagnose"
-	"sluice.dev/sluice/internal/protocol/fleet"
+	"sluice.dev/sluice/internal/controller/plan/rollout"
 )
 
 // Size is the number of nodes that the fleet is meant to have, and why.
@@ -16,8 +16,8 @@ type Size struct {
 	shrink *Size
 }
 
-// SizeOf settles the number of nodes. A rollout lets it rise, and makes a fall wait.
-func SizeOf(f *diagnose.Fleet, advice autoscale.Advice, r fleet.Rollout) Size {
+// SizeOf settles the number of nodes. A rollout lets it rise, and makes a fall wait unless its release bakes.
+func SizeOf(f *diagnose.Fleet, advice autoscale.Advice, r *rollout.State) Size {
 	bounds, saved := f.Record.Spec.Nodes, Size{Nodes: f.Record.Progress.Size, Why: f.Record.Progress.SizeReason}
 	s := saved
 	if advice.Size != 0 && advice.Size != s.Nodes {
@@ -34,7 +34,7 @@ func SizeOf(f *diagnose.Fleet, advice autoscale.Advice, r fleet.Rollout) Size {
 		s = Size{Nodes: bounds.Max, Why: "nodes.max"}
 	}
 	// Safeguard: a shrink that waits for the rollout.
-	if s.Nodes < saved.Nodes && r.Ended.IsZero() && len(f.Holders) > 0 {
+	if s.Nodes < saved.Nodes && r.Ended.IsZero() && len(f.Holders) > 0 && !r.Bakes() {
 		saved.shrink = new(s)
 		return saved
 	}

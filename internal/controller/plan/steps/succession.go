@@ -73,6 +73,8 @@ func (m Maker) going(roll *rollout.State) []*node {
 		must := rollsAlone(n, roll) || n.On.Drained || n.ShutOut || f.Expiring(n)
 		switch {
 		case !must || m.seenTo(n, roll):
+		case roll.GoesFirst(n):
+			leading = slices.Insert(leading, 0, n)
 		case roll.Parted.Leads(n) && roll.Allowance.StopAhead():
 			leading = append(leading, n)
 		case f.Failing(n.Release):
@@ -89,7 +91,7 @@ func (m Maker) going(roll *rollout.State) []*node {
 		acrossHosts(broken)
 		acrossHosts(rest)
 	}
-	if roll.Allowance.StopAhead() && roll.Steps == 0 { // The first cells stand until they have had enough requests, so the busiest go first.
+	if roll.Allowance.StopAhead() && roll.StepsPastGroups() == 0 { // The first cells stand until they have had enough requests, so the busiest go first.
 		highestFirst(rest, func(n *node) float64 { return math.Round(n.Loads.Rate()) }, func(_, _ *node) int { return 0 })
 	}
 	return slices.Concat(leading, broken, drained, superseded, rest)

@@ -1,0 +1,98 @@
+package cli
+
+import (
+	"context"
+	"fmt"
+	"io"
+	"strings"
+
+	"github.com/spf13/cobra"
+
+	"sluice.dev/sluice/internal/controller/admin"
+	"sluice.dev/sluice/internal/protocol/fleet"
+)
+
+func groupCommand(g *globals) *cobra.Command {
+	return commandGroup("group", "List groups of cells, or hold one on its release",
+		clientCommand(g, "list FLEET", "List the fleet file's groups, with their releases and holds", listGroups), holdCommand(g), unholdCommand(g))
+}
+
+func listGroups(ctx context.Context, s session, args []string) error {
+	status, err := admin.Status.Call(ctx, s.Client, admin.StatusQuery{Ref: admin.Ref{Fleet: args[0]}, Brief: true})
+	if err != nil {
+		return err
+	}
+	return show(s, append([]fleet.GroupStatus{}, status.Groups...), func(w io.Writer) { printGroups(w, status.Groups) })
+}
+
+func printGroups(w io.Writer, groups []fleet.GroupStatus) {
+	printTable(w, "GROUP\tCELLS\tFOLLOWERS\tRELEASE\tSTATE", groups, func(g fleet.GroupStatus) []any {
+		return []any{g.Name, g.Cells, g.Followers, strings.Trim(fmt.Sprint(g.Releases), "[]"), groupState(g)}
+	})
+}
+
+func groupState(g fleet.GroupStatus) string {
+	state := "goes with the rest"
+	if g.Staged {
+		state = "goes first"
+	} else if g.Hold != nil {
+		state = "held until " + localTime(g.Hold.Until) + textIf(g.Hold.By != "", " by "+g.Hold.By)
+	}
+	return state + textIf(len(g.Misses) > 0, "; misses "+strings.Join(g.Misses, ", ")) + textIf(g.Reason != "", "; "+g.Reason)
+}
+
+func holdCommand(g *globals) *cobra.Command {
+	var o ordering
+	var until untilFlag
+	var key keyFlag
+	cmd := clientCommand(g, "hold FLEET GROUP", "Keep a group on its release while later ones reach all other cells", func(ctx context.Context, s session, args []string) error {
+		if until == (untilFlag{}) {
+			return badInput("say with --until when the hold ends: %s", untilForms)
+		}
+		order, err := o.forProgram(ctx, s, args[0])
+		if err != nil {
+			return err
+		}
+		hold := fleet.Hold{Group: args[1]}
+		if hold.Until, err = until.on(ctx, s); err != nil {
+			return err
+		}
+		change := admin.NewChange(args[0], hold).Under(order).Keyed(string(key), "hold", hold.Group, until.date, until.after)
+		receipt, err := admin.HoldGroup.Call(ctx, s.Client, change)
+		if err != nil {
+			return err
+		}
+		return say(s, receipt, "%s: the group %s is held until %s", args[0], hold.Group, localTime(hold.Until))
+	})
+	cmd.Flags().Var(&until, "until", "when the hold ends: "+untilForms)
+	key.add(cmd, "for the same group and time")
+	return o.addID(cmd)
+}
+
+func unholdCommand(g *globals) *cobra.Command {
+	var o ordering
+	var w waiting
+	var key keyFlag
+	cmd := clientCommand(g, "unhold FLEET GROUP", "End a hold, and roll the newest release out to the group", func(ctx context.Context, s session, args []string) error {
+		order, err := o.forProgram(ctx, s, args[0])
+		if err != nil {
+			return err
+		}
+		receipt, err := admin.UnholdGroup.Call(ctx, s.Client, admin.NewChange(args[0], args[1]).Under(order).Keyed(string(key), "unhold", args[1]))
+		if err != nil {
+			return err
+		}
+		if receipt.Release == 0 && w.asked() {
+			err = w.until(ctx, s, func() string { return "the group " + args[1] + " is behind" }, func(ctx context.Context) (err error) {
+				receipt.Release, err = s.AwaitCatchUp(ctx, receipt, args[1])
+				return err
+			})
+		}
+		if err != nil {
+			return failWith(s, changed{receipt, w.ended(err)}, err)
+		}
+		return w.conclude(ctx, s, receipt, "the group "+args[1]+" is not held")
+	})
+	key.add(cmd, "for the same group")
+	return w.addFlags(o.addID(cmd), "the group is on the newest release")
+}

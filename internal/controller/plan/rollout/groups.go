@@ -1,0 +1,113 @@
+package rollout
+
+import (
+	"fmt"
+	"math"
+	"slices"
+
+	"sluice.dev/sluice/internal/controller/timing"
+	"sluice.dev/sluice/internal/protocol/fleet"
+)
+
+// This file has the stages that come before the canary, and says when a group's node goes. Package steps gives each group that node.
+
+// groupStage is the first group's stage that the release has not passed. Its Group is empty if there is none.
+type groupStage struct {
+	fleet.Stage
+	// reached says that all the group's cells are on the release.
+	reached bool
+	// leavesRoom says that the stage needs no more nodes, so that others may be started for what follows.
+	leavesRoom bool
+}
+
+// findGroupStage passes the stage of a group that has no cells.
+func (s *State) findGroupStage() {
+	f := s.f
+	stage, pending := f.Record.NextGroupStage(s.Rollout)
+	if s.group = (groupStage{Stage: stage}); !pending {
+		return
+	}
+	if len(f.Record.Spec.Groups[stage.Group]) == 0 {
+		s.passGroupStage()
+		return
+	}
+	holders := f.Holders.Filter(func(n *node) bool { return n.HasCellOf(stage.Group) })
+	old := holders.Filter(func(n *node) bool { return !f.IsNew(n) })
+	lacksSuccessor := func(n *node) bool {
+		return n.Group == "" || !f.Nodes.Any(func(next *node) bool { return next.For == n.Name && f.IsNew(next) && !next.Gone() })
+	}
+	stages := f.Record.GroupStages()
+	s.group.reached = len(holders) > 0 && len(old) == 0
+	s.group.leavesRoom = !old.Any(lacksSuccessor) && (stage == stages[len(stages)-1] || s.Rehearsal.Sampling != nil)
+}
+
+func (s *State) passGroupStage() {
+	s.GroupsPassed, s.GroupSteps = append(slices.Clip(s.GroupsPassed), s.group.Group), s.Steps
+	s.findGroupStage()
+}
+
+func (s *State) beforeGroup() bool { return s.group.Group != "" }
+
+// AwaitsGroup reports whether the release has yet to pass a group's stage.
+func (s *State) AwaitsGroup(group string) bool {
+	return s.beforeGroup() && s.f.Record.Spec.Rollout.HasStage(group) && !slices.Contains(s.GroupsPassed, group)
+}
+
+// GoesFirst reports whether a node is that of the group whose stage is next.
+func (s *State) GoesFirst(n *node) bool { return s.beforeGroup() && n.Group == s.group.Group }
+
+// StepsPastGroups counts the steps from the canary's first on.
+func (s *State) StepsPastGroups() int { return s.Steps - s.GroupSteps }
+
+// allowGroup has room for a group's own nodes, and for no repair. Its stride is finite, so that growth takes no cell along.
+func (s *State) allowGroup(permits Permits) {
+	a := &s.Allowance
+	a.repairs, a.stop = false, stopBound{ahead: true, short: !s.group.reached, share: math.Inf(1), toStage: math.Inf(1)}
+	if a.stride.nodes = len(s.f.Holders); permits.Steps && a.stop.short {
+		a.stride.share = 1
+	}
+}
+
+// hasTurn reports whether groups and bakes let a node of an older release have a successor now.
+func (s *State) hasTurn(n *node) bool {
+	switch {
+	// Safeguard: a held group stays on its release.
+	case n.OnHold, s.f.StaysBehind(n), s.Bakes():
+		return false
+	case s.beforeGroup():
+		return s.GoesFirst(n) || s.group.leavesRoom && !n.Apart
+	// A group that was held for its safety is the canary only of a program that all other cells have.
+	case n.Apart && s.Allowance.StopAhead():
+		return n.Group == "" && s.f.Newest.EndsHold
+	}
+	return true
+}
+
+// Bakes reports whether the release stays at a stage for long. The fleet is then run as if no rollout went on, though cells keep their release.
+func (s *State) Bakes() bool {
+	if s.Verdict != "" || s.BeforeOrAtCanary() && !s.beforeGroup() || !s.StandsAtStop() {
+		return false
+	}
+	stop, _ := s.nextStop()
+	stood := s.Memo.Watch.Stood
+	return stop.Watch > timing.Bake && stop.Watch-stood > timing.BakeEnds || s.Promotion != nil && stood > timing.Bake
+}
+
+// groupStops is Stops for the groups' stages.
+func (s *State) groupStops() (stops []fleet.Stop) {
+	for _, stage := range s.f.Record.GroupStages() {
+		stop := fleet.Stop{Name: stopName(stage), Group: stage.Group, Watch: stage.Watch, Manual: stage.Manual, State: fleet.StopAhead}
+		if !s.AwaitsGroup(stage.Group) {
+			stop.State = fleet.StopPassed
+		} else if stage.Group == s.group.Group && s.group.reached {
+			stop.State = fleet.StopHere
+		}
+		stops = append(stops, stop)
+	}
+	return stops
+}
+
+// groupFirst closes share_allowed.
+type groupFirst struct{ group string }
+
+func (r groupFirst) String() string { return fmt.Sprintf("the group %s goes first", r.group) }

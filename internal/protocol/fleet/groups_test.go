@@ -1,0 +1,174 @@
+package fleet
+
+import (
+	"fmt"
+	"reflect"
+	"strings"
+	"testing"
+	"time"
+)
+
+func TestAFileWithBadGroupsIsRefused(t *testing.T) {
+	many := make([]string, MaxGroupedCells+1)
+	for i := range many {
+		many[i] = fmt.Sprint("c", i)
+	}
+	for file, want := range map[string]string{
+		"groups: {Staff: [a]}":                                          "groups.Staff: want 1 to 63",
+		"groups: {a: [x], b: [x]}":                                      "groups.b[0]: this cell is already groups.a[0]",
+		`groups: {a: [""]}`:                                             "groups.a[0]: a cell's name",
+		"groups: {a: x}":                                                "groups.a: want a list",
+		"groups: {a: [" + strings.Join(many, ",") + "]}":                "at most 256 cells",
+		"rollout: {stages: [{group: a}]}":                               `no group named "a"`,
+		"groups: {a: [x]}\nrollout: {stages: [{group: a, percent: 5}]}": "not both",
+		"groups: {a: [x]}\nrollout: {stages: [10%, {group: a}]}":        "before the canary",
+		"groups: {a: [x]}\nrollout: {stages: [{group: a}, {group: a}]}": "already has a stage",
+		"groups: {a: [x]}\nrollout: {stages: [{group: a}, 20%, 10%]}":   "above 20%",
+	} {
+		if _, err := ParseFile([]byte("name: notes\n" + file)); err == nil || !strings.Contains(err.Error(), want) {
+			t.Errorf("%.80s: got %v, want %q", file, err, want)
+		}
+	}
+}
+
+var monday = time.Date(2027, 1, 4, 9, 0, 0, 0, time.UTC)
+
+const groupsFile = "name: notes\ngroups: {staff: [ada, 007], acme: [acme]}\nrollout: {stages: [{group: staff, manual: true}]}\n"
+
+// week is a fleet whose changes fail a test if they are refused.
+type week struct {
+	Fleet
+	t *testing.T
+}
+
+func (w *week) do(f Fleet, err error) {
+	w.t.Helper()
+	if w.Fleet = f; err != nil {
+		w.t.Fatal(err)
+	}
+}
+
+func (w *week) apply(text string) (Fleet, error) {
+	w.t.Helper()
+	file, err := ParseFile([]byte(text))
+	if err != nil {
+		w.t.Fatal(err)
+	}
+	return w.Apply(file, "id", monday)
+}
+
+// end finishes the newest release's rollout.
+func (w *week) end(kept ...Kept) {
+	number := w.Newest().Number
+	w.Progress = w.Progress.After(number, Completed{}).EndTrial()
+	w.Progress.Rollout, w.Progress.Kept = Rollout{Release: number, Ended: monday}, kept
+}
+
+func (w *week) deploy(program string) { w.Fleet = w.Deploy(program, "", Options{}, monday) }
+
+func (w *week) queue(program string) {
+	w.Fleet = Order{}.Queue(w.Fleet, w.Deploy(program, "", Options{}, monday), program, monday)
+}
+
+func (w *week) upkeep() (changed bool) {
+	w.Fleet, changed = w.Upkeep(monday)
+	return changed
+}
+
+// newWeek has the group acme held on release 1, and all else on release 2.
+func newWeek(t *testing.T) *week {
+	w := &week{t: t}
+	w.do(w.apply(groupsFile))
+	w.deploy("a")
+	w.end()
+	w.do(w.Hold(Hold{Group: "acme", Until: monday.Add(time.Hour)}, monday))
+	w.deploy("b")
+	w.end(Kept{"acme", 1})
+	return w
+}
+
+func TestWhatAHoldRefuses(t *testing.T) {
+	w := newWeek(t)
+	second := func(_ Fleet, err error) error { return err }
+	for want, err := range map[string]error{
+		"no group named":      second(w.Hold(Hold{Group: "nobody", Until: monday.Add(time.Hour)}, monday)),
+		"in the past":         second(w.Hold(Hold{Group: "acme", Until: monday}, monday)),
+		"has a stage":         second(w.Hold(Hold{Group: "staff", Until: monday.Add(time.Hour)}, monday)),
+		"neither be removed":  second(w.apply("name: notes")),
+		"nor get a stage":     second(w.apply("name: notes\ngroups: {acme: [acme]}\nrollout: {stages: [{group: acme}]}")),
+		"has no manual stage": second(Order{Seen: Seen{ID: "id", Release: 2, Group: "acme"}}.Promote(w.Fleet)),
+	} {
+		if err == nil || !strings.Contains(err.Error(), want) {
+			t.Errorf("got %v, want %q", err, want)
+		}
+	}
+}
+
+func TestTheEndOfAHoldIsAReleaseThatARollbackLooksPast(t *testing.T) {
+	w := newWeek(t)
+	w.Migration = &MigrationJob{Release: 2, State: MigrationRunning}
+	if w.upkeep() || w.FloorWithHolds(0) != 2 || !strings.Contains(w.HoldBelow(2), "sluice group unhold notes acme") {
+		t.Fatalf("the hold does not stand: %+v", w.Fleet)
+	}
+	w.do(w.Unhold("acme", monday))
+	if r := w.Newest(); r.Number != 3 || r.Digest != "b" || r.SkipsStops() || w.GroupStages() != nil || w.Migration.Release != 3 || w.MigrationObstacle(nil) != "" {
+		t.Fatalf("the release is %+v, and the job %+v", r, w.Migration)
+	}
+	w.end()
+	if plan, err := w.PlanRollback(RollbackWish{}); plan.Target != 1 || w.upkeep() {
+		t.Errorf("a rollback would go to release %d: %v", plan.Target, err)
+	}
+}
+
+func TestAFreezeHoldsTheQueueAndTheEndOfAHold(t *testing.T) {
+	w := newWeek(t)
+	w.Freeze = &Freeze{Reason: "sale"}
+	w.do(w.Unhold("acme", monday))
+	if w.queue("c"); w.upkeep() || w.Newest().Number != 2 || w.QueueStatus(monday).Reason == "" {
+		t.Fatalf("release %d is the newest", w.Newest().Number)
+	}
+	w.Freeze = nil
+	if !w.upkeep() || w.Newest().Digest != "c" || w.upkeep() {
+		t.Errorf("the releases are %+v", w.Releases)
+	}
+}
+
+func TestAQueuedDeployTakesItsNumberAndSettingsWhenItStarts(t *testing.T) {
+	w := newWeek(t)
+	w.queue("c") // Nothing is under way.
+	w.queue("d")
+	w.queue("e")
+	w.do(w.EditEnv(Edit{Set: map[string]string{"MODE": "late"}}, monday))
+	if w.upkeep() || !reflect.DeepEqual(w.Programs(), []string{"a", "b", "c", "c", "e"}) {
+		t.Fatalf("the programs are %v", w.Programs())
+	}
+	w.end(Kept{"acme", 1})
+	if w.upkeep(); w.Newest().Number != 5 || w.Newest().QueuedAs != "e" || w.Newest().Config.Env["MODE"] != "late" || w.Queued != nil {
+		t.Errorf("the release is %+v", w.Newest())
+	}
+	if misses := w.Misses(1); !reflect.DeepEqual(misses, []string{"the program", "MODE"}) {
+		t.Errorf("the held group misses %v", misses)
+	}
+}
+
+func TestWhatDropsAQueuedDeploy(t *testing.T) {
+	for name, drop := range map[string]func(*week){
+		"a deploy":   func(w *week) { w.deploy("hotfix") },
+		"a rollback": func(w *week) { w.do(w.Rollback(0, monday)) },
+		"a verdict":  func(w *week) { w.Fleet = w.WithProgress(w.Progress.After(3, Judged{"errors"})) },
+	} {
+		w := newWeek(t)
+		w.deploy("c")
+		w.queue("d")
+		if drop(w); w.Queued != nil {
+			t.Errorf("it outlasts %s", name)
+		}
+	}
+}
+
+func TestAPurgedCellLeavesItsGroup(t *testing.T) {
+	groups := newWeek(t).Spec.Groups
+	if left := groups.Without([]string{"ada", "acme"}); !reflect.DeepEqual(left, Groups{"staff": {"007"}, "acme": {}}) || len(groups["staff"]) != 2 {
+		t.Errorf("%v is left of %v", left, groups)
+	}
+}

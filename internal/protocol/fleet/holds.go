@@ -1,0 +1,167 @@
+package fleet
+
+import (
+	"fmt"
+	"slices"
+	"strings"
+	"time"
+)
+
+// This file has the rules of holds. Releases stay one line: a release is completed without the held groups, and they later go straight to the newest.
+
+// Hold keeps a group's cells on whatever release they have. It is in force for as long as the record has it.
+type Hold struct {
+	Group string    `json:"group"`
+	Until time.Time `json:"until"`
+	By    string    `json:"by,omitempty"`
+}
+
+// Kept says that a release has cells which no rollout is moving. They are those of a held Group. Without
+// one, they were held when a later release was completed, and are no longer.
+type Kept struct {
+	Group   string `json:"group,omitempty"`
+	Release int    `json:"release"`
+}
+
+// HoldOn returns the hold on a group, or nil.
+func (f Fleet) HoldOn(group string) *Hold {
+	if i := slices.IndexFunc(f.Holds, func(h Hold) bool { return h.Group == group }); i >= 0 {
+		return new(f.Holds[i])
+	}
+	return nil
+}
+
+// IsHeld reports whether there is one.
+func (f Fleet) IsHeld(group string) bool {
+	return slices.ContainsFunc(f.Holds, func(h Hold) bool { return h.Group == group })
+}
+
+func (f Fleet) checkGroup(group string) error {
+	if _, known := f.Spec.Groups[group]; !known {
+		return invalid("%s has no group named %.64q: name it under `groups` in the fleet file, and apply that", f.Name, group)
+	}
+	return nil
+}
+
+// Hold begins a hold, or moves its end.
+func (f Fleet) Hold(h Hold, now time.Time) (Fleet, error) {
+	switch err := f.checkGroup(h.Group); {
+	case err != nil:
+		return f, err
+	case !h.Until.After(now):
+		return f, invalid("--until is in the past: the cluster's clock reads %s", now.UTC().Format(time.RFC3339))
+	case f.Spec.Rollout.HasStage(h.Group):
+		return f, conflict("the group %s has a stage, so it cannot be held: take the stage out of the fleet file first", h.Group)
+	case f.Progress.LastCompleted() == 0:
+		return f, conflict("no release of %s has reached every cell, so there is none to hold a group on", f.Name)
+	}
+	f = f.withoutHolds(func(other Hold) bool { return other.Group == h.Group })
+	f.Holds = append(f.Holds, h)
+	slices.SortFunc(f.Holds, func(a, b Hold) int { return strings.Compare(a.Group, b.Group) })
+	return f, nil
+}
+
+// Unhold ends a hold. If the group is behind and nothing is rolling out, that makes a release.
+func (f Fleet) Unhold(group string, now time.Time) (Fleet, error) {
+	if err := f.checkGroup(group); err != nil || !f.IsHeld(group) {
+		return f, err
+	}
+	f = f.withoutHolds(func(h Hold) bool { return h.Group == group })
+	if f.Queued != nil {
+		return f, nil
+	}
+	return f.caughtUp(now), nil
+}
+
+// withoutHolds returns a fleet whose Holds is its own.
+func (f Fleet) withoutHolds(ends func(Hold) bool) Fleet {
+	if f.Holds = slices.DeleteFunc(slices.Clone(f.Holds), ends); len(f.Holds) == 0 {
+		f.Holds = nil
+	}
+	return f
+}
+
+// checkHolds refuses a spec under which a hold would end unasked.
+func (f Fleet) checkHolds(spec Spec) error {
+	for _, h := range f.Holds {
+		if _, stays := spec.Groups[h.Group]; !stays || spec.Rollout.HasStage(h.Group) {
+			return conflict("the group %s is held, so it can neither be removed nor get a stage: run `sluice group unhold %s %[1]s` first", h.Group, f.Name)
+		}
+	}
+	return nil
+}
+
+// holdIsOver reports whether a hold's time is up, or a rollback has taken the place of its group's release.
+func (f Fleet) holdIsOver(h Hold, now time.Time) bool {
+	undone := func(k Kept) bool { return k.Group == h.Group && f.isRolledBack(k.Release) }
+	return !now.Before(h.Until) || slices.ContainsFunc(f.Progress.Kept, undone)
+}
+
+// isRolledBack reports whether a rollback has brought back other code in place of a release's.
+func (f Fleet) isRolledBack(number int) bool {
+	left, _ := f.Release(number)
+	return slices.ContainsFunc(f.Releases, func(r Release) bool {
+		if r.RollbackTo == 0 || r.Number <= number || r.sameCode(left) && f.Verdict(left) == "" {
+			return false
+		}
+		first, _ := f.Undone(r)
+		return first <= number
+	})
+}
+
+// Keeps reports whether a release must stay in the history for the cells that it still has.
+func (p Progress) Keeps(release int) bool {
+	return slices.ContainsFunc(p.Kept, func(k Kept) bool { return k.Release == release })
+}
+
+// CatchUpDue reports whether cells that are no longer held lack a release whose rollout is over.
+func (f Fleet) CatchUpDue() bool {
+	free := func(k Kept) bool { return k.Release < f.Newest().Number && !f.IsHeld(k.Group) }
+	return f.RolloutEnded() && slices.ContainsFunc(f.Progress.Kept, free)
+}
+
+// caughtUp releases the newest program again for such cells. So they pass a rehearsal, a comparison and a canary, as for any release.
+func (f Fleet) caughtUp(now time.Time) Fleet {
+	if !f.CatchUpDue() || f.OwnReleaseWaits(now) != "" {
+		return f
+	}
+	newest := f.Newest()
+	next := Release{Digest: newest.Digest, Cause: "the end of a hold", EndsHold: true}
+	if f.Progress.State(newest.Number).Standing == OnTrial {
+		next.RollbackOnFailure = newest.RollbackOnFailure
+	}
+	if f = f.add(next, now); f.Migration.Running() && f.Migration.Release == newest.Number { // The job has been waiting for these cells.
+		job := *f.Migration
+		job.Release = f.Newest().Number
+		f.Migration = &job
+	}
+	return f
+}
+
+// Misses names what the cells of an earlier release lack of the newest. It has no setting's value.
+func (f Fleet) Misses(release int) (misses []string) {
+	was, _ := f.Release(release)
+	if was.Digest != f.Newest().Digest {
+		misses = append(misses, "the program")
+	}
+	return append(misses, was.Config.differences(f.Newest().Config)...)
+}
+
+// FloorWithHolds returns the release that a restore of the fleet waits for: its own floor, or the last completed one while cells lack that.
+func (f Fleet) FloorWithHolds(floor int) int {
+	completed := f.Progress.LastCompleted()
+	if slices.ContainsFunc(f.Progress.Kept, func(k Kept) bool { return k.Release < completed }) {
+		return max(floor, completed)
+	}
+	return floor
+}
+
+// HoldBelow tells an operator how to end the wait for a group that is held before some release. It is empty if none is.
+func (f Fleet) HoldBelow(release int) string {
+	for _, k := range f.Progress.Kept {
+		if k.Release < release && f.IsHeld(k.Group) {
+			return fmt.Sprintf("the group %s is held on release %d, until `sluice group unhold %s %[1]s`", k.Group, k.Release, f.Name)
+		}
+	}
+	return ""
+}

@@ -1,0 +1,103 @@
+package sim
+
+import (
+	"errors"
+	"fmt"
+	"strconv"
+	"time"
+
+	"sluice.dev/sluice/internal/protocol/fleet"
+)
+
+// team is an operator whose fleet has two groups that go first, and two that are held now and then.
+type team struct {
+	*operator
+	policy fleet.Policy
+	groups fleet.Groups
+}
+
+// runGrouped is one seeded run of a team that deploys, queues, holds and rolls back while groups' ranges are split and gathered.
+func runGrouped(s *simulation) error {
+	s.set(func() { s.rate = 50 })
+	c := team{newOperator(s, 4), fleet.DefaultSpec().Rollout, fleet.Groups{"staff": {"c0", "absent"}, "beta": {"c1"}, "acme": {"c2", "c3"}, "bank": {"c4"}}}
+	c.policy.Watch, c.policy.Rehearse = pick(c.random, []time.Duration{0, 500 * time.Millisecond}), between(c.random, 0, 300*time.Millisecond)
+	staff, beta := fleet.Stage{Group: "staff", Watch: time.Second}, fleet.Stage{Group: "beta", Manual: true}
+	c.policy.Stages = pick(c.random, [][]fleet.Stage{nil, {staff}, {staff, beta}, {staff, {Percent: 50}}})
+	c.resize(2 + c.random.IntN(3))
+	s.Run(100 * time.Millisecond)
+	c.release(good)
+	if !s.RunUntil(10*time.Second, func() bool { return len(s.exposure.finished) > 0 }) {
+		return errors.New("the first release did not finish")
+	}
+
+	unlucky := c.random.IntN(2) == 0
+	if w := randomWeather(c.random); unlucky {
+		s.setWeather(weather{w.storeTrip, w.slow / 5, w.lost / 5, w.lostReply / 5, w.late / 5, w.broken / 5})
+	}
+	cells, client := cellNames(12), s.Spawn("client", "client")
+	go s.traffic(client, cells, c.depth, 200*time.Millisecond)
+	c.hold("acme")
+	for gap := pick(c.random, []time.Duration{2 * time.Second, 5 * time.Second}); s.Now() < 60*time.Second && s.oracle.err() == nil; {
+		c.reviveControllers()
+		c.act()
+		if s.Run(between(c.random, time.Millisecond, gap)); unlucky && c.random.IntN(4) == 0 {
+			c.strikeAnyone()
+		}
+		c.promote()
+	}
+	s.setWeather(calm)
+	s.Run(longestFault)
+	client.Kill()
+	for deadline := s.Now() + convergeWithin; c.record().Newest().Digest != "mended" && s.Now() < deadline; s.Run(2 * time.Second) {
+		c.reviveControllers()
+		c.release("mended")
+	}
+	if err := s.oracle.err(); err != nil {
+		return err
+	}
+	err := c.converge(cells) // The holds that are left run out meanwhile.
+	return errors.Join(s.oracle.err(), err)
+}
+
+func (c team) resize(nodes int) {
+	file := fleet.File{Name: fleetName, Spec: fleet.DefaultSpec(), Limits: fleet.DefaultLimits()}
+	file.Nodes, file.Rollout, file.Groups = fleet.Nodes{Min: nodes, Max: nodes}, c.policy, c.groups
+	c.applyFile(file)
+}
+
+func (c team) hold(group string) {
+	lasts := between(c.random, 5*time.Second, time.Minute)
+	c.change("hold", func(f fleet.Fleet) (fleet.Fleet, error) {
+		return f.Hold(fleet.Hold{Group: group, Until: c.wall().Add(lasts)}, c.wall())
+	})
+}
+
+func (c team) act() {
+	program, group := fmt.Sprint("program", c.Now()), pick(c.random, []string{"acme", "bank"})
+	switch c.random.IntN(16) {
+	case 0, 1, 2:
+		c.release(program)
+	case 3:
+		c.release(pick(c.random, []string{failing, crashing}))
+	case 4, 5, 6:
+		c.change("queue", func(f fleet.Fleet) (fleet.Fleet, error) {
+			return fleet.Order{}.Queue(f, f.Deploy(program, "queued", fleet.Options{}, c.wall()), program, c.wall()), nil
+		})
+	case 7, 8:
+		c.hold(group)
+	case 9:
+		c.change("unhold", func(f fleet.Fleet) (fleet.Fleet, error) { return f.Unhold(group, c.wall()) })
+	case 10, 11:
+		to := c.random.IntN(2) * (1 + c.random.IntN(c.record().Newest().Number))
+		c.change("rollback", func(f fleet.Fleet) (fleet.Fleet, error) { return f.Rollback(to, c.wall()) })
+	case 12:
+		edit := fleet.Edit{Set: map[string]string{"MODE": strconv.Itoa(c.random.IntN(3))}}
+		c.change("env", func(f fleet.Fleet) (fleet.Fleet, error) { return f.EditEnv(edit, c.wall()) })
+	case 13:
+		c.resize(1 + c.random.IntN(5))
+	case 14:
+		c.drain("h0", c.random.IntN(3) > 0)
+	case 15:
+		pick(c.random, c.seats[:]).Kill()
+	}
+}

@@ -24,9 +24,13 @@ func TestStockLibrariesStreamThroughADeploy(t *testing.T) {
 	t.Parallel()
 	c := testcluster.Start(t, rig.Options{Hosts: 2})
 	// Node.js cannot set a request's Host, and may not resolve the fleet's.
-	front := httptest.NewServer(&httputil.ReverseProxy{ErrorLog: log.New(t.Output(), "", 0), Rewrite: func(r *httputil.ProxyRequest) {
+	proxy := &httputil.ReverseProxy{ErrorLog: log.New(t.Output(), "", 0), Rewrite: func(r *httputil.ProxyRequest) {
 		r.Out.URL.Scheme, r.Out.URL.Host, r.Out.Host = "http", c.Rig.Gateway, "stock.localhost"
-	}})
+	}}
+	front := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		_ = http.NewResponseController(w).EnableFullDuplex() // Or the answer's start closes the body, and the proxy's last read of that cuts the answer off.
+		proxy.ServeHTTP(w, r)
+	}))
 	defer front.Close()
 	holder := func() http.Header {
 		return c.Do(testcluster.Request{Fleet: "stock", Method: http.MethodGet, Path: "/ada/"}).Header

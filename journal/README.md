@@ -213,6 +213,7 @@ when it was written. [The manual](../README.md#documentation) describes the prod
 | --- | --- |
 | [A few SQLite connections for all cells](sqlite-pool.md) |  |
 | [FTS5 and R*Tree on pooled connections](virtual-tables.md) |  |
+| [Vector search with vec1](vector-search.md) |  |
 | [Interrupting LIKE](interrupting-patterns.md) |  |
 | [Equal schemas cost the same](equal-schemas.md) |  |
 | [Reads run side by side](reads-on-snapshots.md) |  |
@@ -246,7 +247,8 @@ when it was written. [The manual](../README.md#documentation) describes the prod
 | [One seam between the node and the app](runtime-seam.md) |  |
 | [Apps in TypeScript run in guests](guests.md) |  |
 | [One handler must not stall a guest's other cells](guests-that-stall.md) |  |
-| [An answer that never ends](answers-that-never-end.md) |  |
+| [An answer that never ends](answers-that-never-end.md) | [detached requests](detached-requests.md) |
+| [Detached requests](detached-requests.md) |  |
 | [What a request costs in TypeScript](cost-of-typescript.md) |  |
 | [A client for browsers, and an editor on Yjs](client-and-pad.md) |  |
 

@@ -16,7 +16,7 @@ Nobody was told of a rollout. A release could wait at a manual stage, or stand c
 Only the last was built. Notices come from the function that words the events, applied to the record before and after the swap. Two kinds of hold showed only in the plan: a wait for promotion, and a wait for evidence.
 The record now has them, if the fleet has receivers. Each gate is told once at a stop, so a monitor that flaps floods no channel. A wait for evidence must last 10 s, or every change of leader would be news.
 
-A new leader writes its epoch to the outbox before it trusts what it has read. Without that, the old leader could still copy a notice there and drop it from the fleet's record, and the new one would see it in neither.
+A new leader swaps the outbox once before it trusts what it has read. Without that, the old leader could still copy a notice there and drop it from the fleet's record, and the new one would see it in neither.
 
 ## What a message may have
 

@@ -16,28 +16,19 @@ type handedDown[T any] struct {
 	term   *term
 	store  record.Store
 	key    string
-	stored record.Record[stamped[T]]
+	stored record.Record[T]
 }
 
-type stamped[T any] struct {
-	// Epoch is that of the leader that wrote it.
-	Epoch uint64 `json:"epoch"`
-	Value T      `json:"value"`
-}
-
-// takeOver returns the last leader's value, once no swap of that leader can land any more. The value of a damaged record is zero.
-// It fails only if ctx ends, or a later leader has the record.
+// takeOver returns the last leader's value, or zero if that is damaged. It writes the record again, so that no swap
+// which that leader has prepared can land. It fails only if ctx ends.
 func (h *handedDown[T]) takeOver(ctx context.Context) (value T, ok bool) {
 	for failures := 1; ; failures++ {
-		found, err := record.Read[stamped[T]](ctx, h.store, h.key)
+		found, err := record.Read[T](ctx, h.store, h.key)
 		if errors.Is(err, bucket.ErrNotFound) || errors.Is(err, record.ErrDamaged) {
-			found, err = record.Record[stamped[T]]{}, nil
+			found, err = record.Record[T]{}, nil
 		}
-		if h.stored = found; found.Value.Epoch > h.term.Epoch {
-			return value, false
-		}
-		if err == nil && h.save(ctx, found.Value.Value) == nil {
-			return found.Value.Value, true
+		if h.stored = found; err == nil && h.save(ctx, found.Value) == nil {
+			return found.Value, true
 		}
 		if !h.term.sleep(ctx, timing.Retry.After(failures), nil) {
 			return value, false
@@ -46,16 +37,13 @@ func (h *handedDown[T]) takeOver(ctx context.Context) (value T, ok bool) {
 }
 
 // save may be called again after it has failed.
-func (h *handedDown[T]) save(ctx context.Context, value T) error {
-	if !h.term.Valid() || h.stored.Value.Epoch > h.term.Epoch {
+func (h *handedDown[T]) save(ctx context.Context, value T) (err error) {
+	if !h.term.Valid() {
 		return fleet.ErrNotLeader
 	}
-	next := stamped[T]{h.term.Epoch, value}
-	current, err := record.Swap(ctx, h.store, h.key, h.stored, next)
-	if errors.Is(err, record.ErrDamaged) {
-		current, err = replaceRecord(ctx, h.term, h.store, h.key, current, next)
+	if h.stored, err = record.Swap(ctx, h.store, h.key, h.stored, value); errors.Is(err, record.ErrDamaged) {
+		h.stored, err = replaceRecord(ctx, h.term, h.store, h.key, h.stored, value)
 	}
-	h.stored = current
 	return err
 }
 

@@ -68,7 +68,7 @@ func awaitSavedRefusals(c *testcluster.Cluster, refusals uint64) {
 	store := stored.Store{Bucket: testkit.Must(bucket.Open(clusterFileOf(c).Store)), Clock: clock.System()}
 	key := cluster.DataPrefix(testkit.Must(record.ReadNewest(c.Context(), store, fleet)).Value.ID) + "traffic"
 	testcluster.Await(c, func() (uint64, error) {
-		found, err := stored.Read[struct{ Value chart.Saved }](c.Context(), store, key)
-		return found.Value.Value.Totals[2].Met.Refused, err
+		found, err := stored.Read[chart.Saved](c.Context(), store, key)
+		return found.Value.Totals[2].Met.Refused, err
 	}, func(saved uint64) bool { return saved == refusals })
 }

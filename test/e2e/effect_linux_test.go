@@ -50,7 +50,7 @@ func TestTheDashboardShowsAReleasesRefusalsAfterItsLeaderHasDied(t *testing.T) {
 	}
 	dials.Wait()
 	b.AwaitText("#effect", "Release 2 is worse than release 1: failed, refused by Sluice")
-	awaitSavedRefusals(c, refusals)
+	awaitSavedTraffic(c, requests, refusals)
 
 	dead := c.AwaitProcess(leader)
 	c.Must(rig.KillAndWipe(c.Context(), dead))
@@ -63,12 +63,13 @@ func TestTheDashboardShowsAReleasesRefusalsAfterItsLeaderHasDied(t *testing.T) {
 	photograph(c, b, "effect")
 }
 
-// awaitSavedRefusals returns once the store has so many of release 2's.
-func awaitSavedRefusals(c *testcluster.Cluster, refusals uint64) {
+// awaitSavedTraffic returns once the store has so many of release 2's.
+func awaitSavedTraffic(c *testcluster.Cluster, requests, refusals uint64) {
 	store := stored.Store{Bucket: testkit.Must(bucket.Open(clusterFileOf(c).Store)), Clock: clock.System()}
 	key := cluster.DataPrefix(testkit.Must(record.ReadNewest(c.Context(), store, fleet)).Value.ID) + "traffic"
-	testcluster.Await(c, func() (uint64, error) {
-		found, err := stored.Read[chart.Saved](c.Context(), store, key)
-		return found.Value.Totals[2].Met.Refused, err
-	}, func(saved uint64) bool { return saved == refusals })
+	testcluster.Await(c, func() (stored.Record[chart.Saved], error) { return stored.Read[chart.Saved](c.Context(), store, key) },
+		func(found stored.Record[chart.Saved]) bool {
+			total := found.Value.Totals[2]
+			return total.Served.Of >= requests && total.Met.Refused == refusals
+		})
 }

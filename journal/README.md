@@ -90,6 +90,8 @@ when it was written. [The manual](../README.md#documentation) describes the prod
 | [The controller](controller.md) |  |
 | [The controller's redesign](controller-redesign.md) | [gate-table](gate-table.md) |
 | [The gate table is the gate](gate-table.md) |  |
+| [Checks that can watch for a day](checks-that-watch.md) |  |
+| [Notifications that outlive their leader](notifications.md) |  |
 | [A small canary, wide steps and a dry run](canary.md) |  |
 | [Exposure is a budget](exposure.md) |  |
 | [Where a step's time goes](step.md) | [rolling-evidence](rolling-evidence.md) |
@@ -295,7 +297,8 @@ when it was written. [The manual](../README.md#documentation) describes the prod
 | --- | --- |
 | [The admin API, the command line and the dashboard](admin.md) |  |
 | [Protocols 6 and 7, and format 4](versions-of-0.6.0.md) |  |
-| [The dashboard](dashboard.md) |  |
+| [The dashboard](dashboard.md) | [did-the-deploy-make-it-worse](did-the-deploy-make-it-worse.md) |
+| [Did that deploy make things worse?](did-the-deploy-make-it-worse.md) |  |
 | [Orders, rollbacks and verdicts](orders.md) | [orders-once](orders-once.md) |
 | [Orders that take effect once](orders-once.md) |  |
 | [How a wait ended, and checks that name releases](endings.md) |  |

@@ -5,14 +5,9 @@ import (
 	"strings"
 	"testing"
 
-	"sluice.dev/sluice/internal/bench/rig"
 	"sluice.dev/sluice/internal/bench/testcluster"
 	record "sluice.dev/sluice/internal/protocol/fleet"
 )
-
-func awaitFleet(c *testcluster.Cluster, done func(record.Status) bool) record.Status {
-	return testcluster.Await(c, func() (record.Status, error) { return rig.JSON[record.Status](c.Context(), c.Rig.CLI, "status", fleet) }, done)
-}
 
 // wantOnly checks that a release answers for just these cells.
 func wantOnly(t *testing.T, c *testcluster.Cluster, load *testcluster.Load, release int, want ...int) {
@@ -34,7 +29,7 @@ func TestStaffGoFirstWhileACustomerIsHeldAndDeploysQueue(t *testing.T) {
 	wantRefusal(t, c, "--until", "group", "hold", fleet, "acme")
 	c.Run("group", "hold", fleet, "acme", "--until", "3d")
 	c.Run("deploy", fleet, notesWith(t, `CREATE TABLE tags (name)`), "--accept", "all")
-	awaitFleet(c, func(s record.Status) bool { return s.AwaitsPromotion })
+	awaitStatus(c, func(s record.Status) bool { return s.AwaitsPromotion })
 	wantOnly(t, c, load, 2, 1, 2)
 
 	dropped := make(chan error, 1)
@@ -43,7 +38,7 @@ func TestStaffGoFirstWhileACustomerIsHeldAndDeploysQueue(t *testing.T) {
 		_, err := c.Rig.Run(t.Context(), "deploy", fleet, program, "--queue", "--rollback-on-failure", "--wait")
 		dropped <- err
 	}()
-	awaitFleet(c, func(s record.Status) bool { return s.Queued != nil })
+	awaitStatus(c, func(s record.Status) bool { return s.Queued != nil })
 	queued := background(c, "deploy", fleet, program, "--queue", "--urgent", "--wait")
 	if err := <-dropped; err == nil || !strings.Contains(err.Error(), "was dropped") {
 		t.Errorf("the first deploy in the queue ended with %v", err)
@@ -56,17 +51,18 @@ func TestStaffGoFirstWhileACustomerIsHeldAndDeploysQueue(t *testing.T) {
 	}
 
 	c.Run("fleet", "migrate", fleet)
-	if job := awaitFleet(c, func(s record.Status) bool { return s.Migration != nil }).Migration; !job.Running() {
+	if job := awaitStatus(c, func(s record.Status) bool { return s.Migration != nil }).Migration; !job.Running() {
 		t.Errorf("without the held group, %v", job)
 	}
 	c.Run("fleet", "restore", fleet, "--at", "1s", "--yes")
-	awaitFleet(c, func(s record.Status) bool {
+	awaitStatus(c, func(s record.Status) bool {
 		return s.Restore != nil && strings.Contains(s.Restore.Reason, "the group acme is held on release 1")
 	})
 	c.Run("fleet", "restore", fleet, "--cancel")
 
 	c.Run("group", "unhold", fleet, "acme", "--wait")
 	wantOnly(t, c, load, 1)
+	c.Do(post("/gone/notes", "soon purged", nil))
 	c.Run("cell", "delete", fleet, "gone", "--purge", "--yes")
 	if tally := load.Verify(); tally.Failed() > 0 {
 		t.Errorf("requests failed: %+v", tally)

@@ -23,6 +23,7 @@ var leastRole = map[string]Role{
 
 	string(Apply): Deployer, string(PlanApply): Deployer, string(Deploy): Deployer, string(DryRun): Deployer, string(DeployPreview): Deployer,
 	string(Rollback): Deployer, string(PlanRollback): Deployer, string(Pause): Deployer, string(Resume): Deployer, string(Promote): Deployer,
+	string(HoldGroup): Deployer, string(UnholdGroup): Deployer,
 	string(Accept): Deployer, string(ComparePreview): Deployer,
 	string(Withdraw): Deployer, string(PreviewEnv): Deployer, string(PreviewSecrets): Deployer,
 	string(Env): Deployer, string(Secrets): Deployer, string(LogSources): Deployer, logsPath: Deployer,

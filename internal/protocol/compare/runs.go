@@ -174,7 +174,7 @@ func (r Runs) shouldWriteAlike() bool {
 }
 
 func (o Outcome) hasEffect() bool {
-	return o.DeletesCell || len(o.Tables)+len(o.Timers)+len(o.Cancelled)+len(o.Letters)+len(o.Entries)+len(o.Sent)+len(o.Broadcast)+o.Tasks+o.Closes > 0
+	return o.DeletesCell || o.Runs != RunOrders{} || len(o.Tables)+len(o.Timers)+len(o.Cancelled)+len(o.Letters)+len(o.Entries)+len(o.Sent)+len(o.Broadcast)+o.Tasks+o.Closes > 0
 }
 
 // Work differs if it is workFactor times as much, plus a margin. So a small query that gains a join does not.

@@ -75,6 +75,7 @@ func (d *detached) relay(w http.ResponseWriter, r *http.Request, l line, respons
 func (d *detached) rest(w http.ResponseWriter, r *http.Request, l line, response *link.Response) func(*quota.Share) {
 	return func(slot *quota.Share) {
 		slot.Reassign(l.who) // It stays, so it must not use up its cell's share of requests.
+		slot.Grow(2)         // Its claim takes an open file too. Without room for that, the cell's next stream is refused.
 		d.relay(w, r, l, response)
 	}
 }

@@ -100,6 +100,7 @@ when it was written. [The manual](../README.md#documentation) describes the prod
 | [Halving the rollout, on real machines](halving-the-rollout.md) | [wide-steps](wide-steps.md), [full-size-on-https](full-size-on-https.md) |
 | [What bounds a wide step](wide-steps.md) |  |
 | [Paced steps](paced-steps.md) |  |
+| [Freezes and a second person](second-person.md) | [dotenv-files](dotenv-files.md), [seeds-and-promotion](seeds-and-promotion.md) |
 | [A rollout traces itself](rollout-trace.md) |  |
 | [A rollout on a busy machine](busy-machine.md) |  |
 | [Fleets take turns to start nodes](turns-to-start.md) |  |

@@ -40,7 +40,7 @@ func readInput(cmd *cobra.Command, path string, limit fleet.Bytes) ([]byte, erro
 }
 
 // shipping is the flags of a command that takes a PROGRAM.
-type shipping struct{ ldflags, message string }
+type shipping struct{ ldflags, message, from string }
 
 func (p *shipping) addFlags(cmd *cobra.Command) {
 	cmd.Flags().StringVar(&p.ldflags, "ldflags", "", "linker `flags`, if PROGRAM is a Go package")
@@ -97,7 +97,7 @@ func deployCommand(g *globals) *cobra.Command {
 		key    keyFlag
 		files  envFiles
 	)
-	cmd := clientCommand(g, "deploy FLEET PROGRAM", "Make the next release from an executable, a Go package or a folder with a package.json", func(ctx context.Context, s session, args []string) error {
+	cmd := clientCommand(g, "deploy FLEET [PROGRAM]", "Make the next release from an executable, a Go package or a folder with a package.json", func(ctx context.Context, s session, args []string) error {
 		began := time.Now()
 		if err := wanted.Check(); err != nil {
 			return badInput("%w", err)
@@ -112,7 +112,7 @@ func deployCommand(g *globals) *cobra.Command {
 		if wanted.Alongside, err = files.read(s.cmd); err != nil {
 			return err
 		}
-		app, err := ship.ship(ctx, s, args[1])
+		app, err := ship.shipOrCopy(ctx, s, args[1:])
 		if err != nil {
 			return err
 		}
@@ -159,5 +159,6 @@ func deployCommand(g *globals) *cobra.Command {
 	key.add(cmd, "for the same commit")
 	files.addFlags(cmd)
 	ship.addFlags(cmd)
+	ship.addFrom(cmd)
 	return w.addFlags(o.addForce(o.addFlags(cmd)), rolledOut)
 }

@@ -19,6 +19,8 @@ func previewCommand(g *globals) *cobra.Command {
 		clientCommand(g, "list FLEET", "List a fleet's previews", listPreviews),
 		previewCompareCommand(g),
 		previewDeleteCommand(g),
+		previewSeedCommand(g),
+		clientCommand(g, "seeds FLEET", "List a fleet's seeds", listSeeds),
 		commandGroup("token", "Manage tokens that may only manage one fleet's previews",
 			previewTokenCreateCommand(g),
 			clientCommand(g, "list FLEET", "List the names of a fleet's tokens", func(ctx context.Context, s session, args []string) error {
@@ -46,11 +48,15 @@ func previewCreateCommand(g *globals) *cobra.Command {
 		env   []string
 		force bool
 		reset bool
+		seed  string
 		key   keyFlag
 		ttl   = durationFlag(24 * time.Hour)
 	)
 	cmd := clientCommand(g, "create FLEET NAME PROGRAM", "Create a preview, or deploy to it", func(ctx context.Context, s session, args []string) (err error) {
-		order := fleet.PreviewOrder{Name: args[1], TTL: time.Duration(ttl)}
+		order := fleet.PreviewOrder{Name: args[1], TTL: time.Duration(ttl), Seed: seed}
+		if err := fleet.CheckName(seed); err != nil && s.cmd.Flags().Changed("seed") {
+			return badInput("--seed: %w", err)
+		}
 		if err := fleet.CheckName(order.Name); err != nil {
 			return badInput("%w", err)
 		}
@@ -69,11 +75,17 @@ func previewCreateCommand(g *globals) *cobra.Command {
 		if reset { // Only then, so that the keys of other orders stay as version 0.3.0 made them.
 			content = append(content, "reset")
 		}
+		if seed != "" {
+			content = append(content, map[string]string{"seed": seed})
+		}
 		change := admin.NewChange(args[0], order).Under(fleet.Order{Force: force, Join: true}).Keyed(string(key), content...)
 		receipt, err := admin.DeployPreview.Call(ctx, s.Client, change)
-		if err == nil && reset {
+		if err == nil && (reset || seed != "") {
 			w.wait = true
 			receipt, err = w.followReset(ctx, s, receipt, change)
+		}
+		if err == nil && seed != "" {
+			err = plantSeed(ctx, s, receipt, seed)
 		}
 		if err != nil {
 			return err
@@ -81,6 +93,7 @@ func previewCreateCommand(g *globals) *cobra.Command {
 		app.noteOtherBuild(s, receipt)
 		return w.followProgram(ctx, s, receipt)
 	})
+	cmd.Flags().StringVar(&seed, "seed", "", "wait, and give a new preview the cells of the seed with this `name`")
 	cmd.Flags().Var(&ttl, "ttl", "delete the preview after this long")
 	cmd.Flags().StringArrayVar(&env, "env", nil, "a setting of the preview's own, as `NAME=VALUE`; may be repeated")
 	cmd.Flags().BoolVar(&force, "force", false, "start over a rollout of the same program that is under way")

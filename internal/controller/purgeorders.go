@@ -11,6 +11,7 @@ import (
 	"sluice.dev/sluice/internal/base/bucket"
 	"sluice.dev/sluice/internal/controller/erasure"
 	"sluice.dev/sluice/internal/controller/observe"
+	"sluice.dev/sluice/internal/controller/seeds"
 	"sluice.dev/sluice/internal/controller/timing"
 	"sluice.dev/sluice/internal/engine/nodelog"
 	"sluice.dev/sluice/internal/protocol/cellops"
@@ -180,6 +181,11 @@ func (o purgeOrder) finish(ctx context.Context) error {
 	}
 	if err := r.samples.endPurge(ctx, o.hashes()); err != nil {
 		return err
+	}
+	if !r.policy.Confined { // A preview has no seeds.
+		if err := (seeds.Shelf{Store: r.data}).Erase(ctx, o.cells()); err != nil {
+			return fmt.Errorf("take the cells out of the seeds: %w", err)
+		}
 	}
 	r.events.forget(o.cells())
 	err = o.amend(ctx, func(f *fleet.Fleet) {

@@ -112,13 +112,17 @@ func (c *Client) Upload(ctx context.Context, p program.Program) error {
 	if has, err := HasProgram.Call(ctx, c, p.Digest); has || err != nil {
 		return err
 	}
+	return c.upload(ctx, p.Digest, p.Compress)
+}
+
+func (c *Client) upload(ctx context.Context, digest string, compress func(io.Writer) error) error {
 	var progress headway
 	return c.do(ctx, func(ctx context.Context, addr string) error {
 		body, compressed := io.Pipe()
 		defer body.Close()
-		go func() { compressed.CloseWithError(p.Compress(compressed)) }()
+		go func() { compressed.CloseWithError(compress(compressed)) }()
 		sent := &countedReader{Reader: body}
-		err := c.post(ctx, addr, uploadPath+p.Digest, sent)
+		err := c.post(ctx, addr, uploadPath+digest, sent)
 		return progress.mark(sent.bytes.Load(), err)
 	})
 }

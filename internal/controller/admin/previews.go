@@ -36,6 +36,11 @@ func (s *server) deployPreview(ctx context.Context, c Change[fleet.PreviewOrder]
 		return Receipt{}, err
 	}
 	name := fleet.PreviewName(parent.Name, order.Name)
+	if known, _ := s.Controller.Fleet(name); order.Seed != "" && (!known.Exists() || known.Deleted) && !order.Again {
+		if _, err := s.shelfOf(parent.ID).Find(ctx, order.Seed); err != nil {
+			return Receipt{}, err
+		}
+	}
 	if err := s.reserve(parent, name); err != nil {
 		return Receipt{}, err
 	}

@@ -22,6 +22,7 @@ func (s *server) mountPrograms() {
 	// A program does nothing until a deploy names it.
 	rule := looks(Deployer).ofAnyFleet().orPreviewToken(always)
 	serve(s, HasProgram, rule, s.hasProgram)
+	serveStream(s, downloadPath, looks(Deployer), s.downloadProgram)
 	serveUpload(s, uploadPath+"{digest}", rule, programPatience, func(r *http.Request) string { return r.PathValue("digest") }, s.upload)
 }
 

@@ -31,6 +31,8 @@ var leastRole = map[string]Role{
 	string(BeginMigration): Deployer, string(CancelMigration): Deployer,
 	string(HasProgram): Deployer, uploadPath + "{digest}": Deployer,
 
+	string(BeginSeed): Admin, string(SeedCell): Admin, string(FinishSeed): Admin, string(DeleteSeed): Admin,
+	string(Seeds): Viewer, string(PlantSeed): Deployer, downloadPath: Deployer,
 	string(Freeze): Admin, string(Unfreeze): Admin, string(AcceptReport): Deployer,
 	string(Delete): Admin, string(Drain): Admin, string(AddToken): Admin, string(RevokeToken): Admin,
 	string(CreateToken): Admin, string(ListTokens): Admin, string(DeleteToken): Admin, string(readAudit): Admin, string(CheckKeyring): Admin,

@@ -136,6 +136,7 @@ func newServer(c Config) *server {
 	s.mountQueries()
 	s.mountPrograms()
 	s.mountCells()
+	s.mountSeeds()
 	s.mountHistory()
 	s.mountExamples()
 	s.mountPurge()

@@ -59,6 +59,7 @@ func (op *Commands) Mount(mux *http.ServeMux) {
 	rpc.HandleCommand(mux, cellops.DeletePath, op.Delete)
 	rpc.Handle(mux, cellops.HistoryPath, op.cellHistory)
 	command.MountStream(mux, cellops.ExportPath, op.Export)
+	rpc.HandleStream(mux, cellops.SeedPath, op.exportScrubbed)
 	command.MountStream(mux, cellops.ImportPath, op.ImportFile)
 	op.Mover.mount(mux)
 }

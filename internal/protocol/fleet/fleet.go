@@ -72,6 +72,8 @@ type Fleet struct {
 	Resetting bool `json:"resetting,omitempty"`
 	// ResetFrom is the ID that the preview had before its last reset.
 	ResetFrom string `json:"resetFrom,omitempty"`
+	// Seed is set in a preview that was created with one.
+	Seed Seeding `json:"seed,omitzero"`
 	// ForPreviews is given to each preview when it is deployed to.
 	ForPreviews Shared `json:"forPreviews,omitzero"`
 	// Tokens may manage this fleet's previews.

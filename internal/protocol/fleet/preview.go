@@ -23,6 +23,8 @@ type PreviewOrder struct {
 	TTL    time.Duration `json:"ttl"`
 	// Env is added to the preview's own settings.
 	Env map[string]string `json:"env,omitempty"`
+	// Seed names the parent's seed with which the preview begins, if the order creates it.
+	Seed string `json:"seed,omitempty"`
 	// Reset is Release.Resets.
 	Reset bool `json:"reset,omitempty"`
 	// Again only asks what has become of an order that was applied. If there is no trace of that, the preview is unknown.
@@ -54,6 +56,7 @@ func (f Fleet) DeployPreview(parent Fleet, o PreviewOrder, id string, now time.T
 	}
 	if !f.Exists() {
 		f = Fleet{ID: id, Name: PreviewName(parent.Name, o.Name), Parent: parent.Name, Created: now, FixedTimes: parent.HasFixedTimes(), Spent: f.Spent}
+		f.Seed.Name = o.Seed
 	}
 	f.ParentID, f.Renewed, f.Expires = parent.ID, now, now.Add(o.TTL)
 	f.Spec = parent.Spec

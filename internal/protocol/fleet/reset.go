@@ -38,6 +38,7 @@ func (f Fleet) AfterRemoval(id string, v Vault, now time.Time) Fleet {
 		ID: id, ResetFrom: f.ID, Name: f.Name, Parent: f.Parent, ParentID: f.ParentID, Created: now, Renewed: f.Renewed, Expires: f.Expires,
 		Spec: f.Spec, FixedTimes: f.FixedTimes, Config: release.Config, Releases: []Release{release}, Receipts: slices.Clone(f.Receipts), Spent: f.Spent,
 	}
+	next.Seed.Name = f.Seed.Name
 	for i := range next.Receipts {
 		next.Receipts[i].Event = nil // The events have gone with the data.
 	}

@@ -48,7 +48,11 @@ func (p *shipping) addFlags(cmd *cobra.Command) {
 }
 
 // shipped is a program that has been uploaded. Its digest and source are those of program.Program.
-type shipped struct{ digest, source, cause string }
+type shipped struct {
+	digest, source, cause string
+	// provenance is set for a program of another fleet.
+	provenance fleet.Provenance
+}
 
 // load bundles a folder that has a package.json, and leaves anything else to Go.
 func (p *shipping) load(ctx context.Context, s session, source string) (program.Program, error) {
@@ -77,7 +81,7 @@ func (p *shipping) ship(ctx context.Context, s session, source string) (shipped,
 		return shipped{}, badInput("%w", err)
 	}
 	defer app.Close()
-	return shipped{app.Digest, app.Source, cmp.Or(p.message, "deploy of "+app.Label)}, s.Upload(ctx, app)
+	return shipped{digest: app.Digest, source: app.Source, cause: cmp.Or(p.message, "deploy of "+app.Label)}, s.Upload(ctx, app)
 }
 
 // noteOtherBuild says so if a key has made the receipt's release from an earlier build.
@@ -117,6 +121,7 @@ func deployCommand(g *globals) *cobra.Command {
 			return err
 		}
 		wanted.Digest, wanted.Cause = app.digest, app.cause
+		wanted.Commit, wanted.Link = cmp.Or(wanted.Commit, app.provenance.Commit), cmp.Or(wanted.Link, app.provenance.Link)
 		change := admin.NewChange(args[0], wanted).Under(order)
 		if dry {
 			return dryRun(ctx, s, change, time.Duration(w.timeout))

@@ -51,7 +51,7 @@ func (p *shipping) shipOrCopy(ctx context.Context, s session, args []string) (sh
 		return shipped{}, fmt.Errorf("--from %s: %w", p.from, err)
 	}
 	s.note("The program is %.12s, of release %d of %s.", live.Digest, live.Release, name)
-	return shipped{live.Digest, live.Digest, cmp.Or(p.message, fmt.Sprintf("from %s, release %d: %s", name, live.Release, live.Cause))}, nil
+	return shipped{live.Digest, live.Digest, cmp.Or(p.message, fmt.Sprintf("from %s, release %d: %s", name, live.Release, live.Cause)), live.Provenance}, nil
 }
 
 // releaseToPromote returns the last release that has reached every cell of a fleet. It refuses a fleet that has a later program or

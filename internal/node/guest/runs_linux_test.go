@@ -1,0 +1,77 @@
+package guest_test
+
+import (
+	"fmt"
+	"strings"
+	"testing"
+
+	. "sluice.dev/sluice/internal/node/nodetest"
+	"sluice.dev/sluice/internal/protocol/cellops"
+	"sluice.dev/sluice/internal/testkit/tsapp"
+)
+
+const running = `const note = (cell, text) => cell.sql.run("INSERT INTO log VALUES (?)", text).changes;
+const aborted = (signal, what) => new Promise((resolve) => { console.log(what + " begins"); signal.onabort = () => resolve(console.log(what + " aborted")); });
+const runs = {
+	async values(run) {
+		const [date, bytes] = await Promise.all([run.step("a", () => new Date(7)), run.step("b", () => Buffer.from("hi"))]);
+		const undone = await run.transact("c", (cell) => { note(cell, "undone"); throw new Error("no"); }).catch((error) => error.code + " " + error.message);
+		await run.sleep("d", 1);
+		void run.transact("e", (cell) => note(cell, [date.getTime(), bytes, undone, run.id].join()));
+	},
+	throws() { throw new Error("on purpose"); },
+	typo: (run) => run.nothing(),
+	typoInside: (run) => run.transact("a", (cell) => cell.nothing()),
+	unsavable: (run) => run.step("a", () => () => 1),
+	async blocks(run) {
+		await run.step("a", ({ abortSignal }) => aborted(abortSignal, "the step")).finally(() => console.log("went on"));
+	},
+};
+const task = ({ abortSignal }) => aborted(abortSignal, "the task");
+export default {
+	migrations: ["CREATE TABLE log (text)"],
+	runs,
+	tasks: { task },
+	onResult: (name, result, cell) => note(cell, result.error.code),
+	fetch(request, cell) {
+		const verb = request.url.split("/").pop();
+		if (verb === "start") cell.startRun("r", runs[cell.name], undefined);
+		if (verb === "task") cell.start("t", task, undefined);
+		if (verb === "cancel") cell.cancelRun("r"), cell.cancelTask("t");
+		return new Response(cell.sql.get("SELECT coalesce(group_concat(text, ' '), '') AS all_ FROM log").all_);
+	},
+};`
+
+func TestHowRunsEndInAGuest(t *testing.T) {
+	onEachNodeJS(t, func(t *testing.T, nodeJS tsapp.NodeJS) {
+		dir, r := tsapp.New(t), emptyRig(t, WithGrace)
+		tsapp.Write(dir, "src/index.ts", running)
+		r.serving(Must(start(t, nodeJS, dir, r.Limits, &r.output)))
+		awaitRun := func(cell, want string) {
+			Eventually(t, cell+" is "+want, func() bool {
+				run := Must(r.Operator.ListRuns(t.Context(), cellops.Target{Cell: cell})).Runs[0]
+				return strings.HasPrefix(fmt.Sprint(run.State, " ", run.Entries, " ", run.Reason), want)
+			})
+		}
+		for cell, want := range map[string]string{
+			"values": "done 5", "throws": "failed 0 on purpose", "typo": "stuck 0", "typoInside": "stuck 0", "unsavable": "failed 1 SluiceError: () => 1 could not be cloned",
+		} {
+			r.Expect(r.Request(cell, "/start"), "200")
+			awaitRun(cell, want)
+		}
+		r.Expect(r.Request("values", "/log"), "200 7,hi,step-failed no,r")
+
+		r.Expect(r.Request("blocks", "/start"), "200")
+		r.Expect(r.Request("blocks", "/task"), "200")
+		r.awaitOutput("the step begins")
+		r.awaitOutput("the task begins")
+		r.Expect(r.Request("blocks", "/cancel"), "200")
+		r.awaitOutput("the step aborted")
+		r.awaitOutput("the task aborted")
+		awaitRun("blocks", "cancelled 0")
+		Eventually(t, "onResult has run", func() bool { return Describe(<-r.Attempt(r.Request("blocks", "/log"))) == "200 task-cancelled" })
+		if r.output.has("went on") {
+			t.Error("a cancelled run has gone on")
+		}
+	})
+}

@@ -37,6 +37,7 @@ var leastRole = map[string]Role{
 	string(Delete): Admin, string(Drain): Admin, string(AddToken): Admin, string(RevokeToken): Admin,
 	string(CreateToken): Admin, string(ListTokens): Admin, string(DeleteToken): Admin, string(readAudit): Admin, string(CheckKeyring): Admin,
 	string(ListCells): Admin, string(InspectCell): Admin, string(QueryCell): Admin, string(ExecCell): Admin,
+	string(ListRuns): Admin, string(ResumeRuns): Admin, string(CancelRuns): Admin,
 	string(deleteCell): Admin, exportPath: Admin, importPath: Admin,
 	string(CellHistory): Admin, string(RestoreCell): Admin, string(BeginRestore): Admin, string(CancelRestore): Admin,
 	string(CheckMove): Admin, string(moveLook): Admin, string(moveOrder): Admin, moveSendPath: Admin, moveTakePath: Admin,

@@ -111,3 +111,25 @@ func TestAReleaseLeavesItsStopOnlyOnAFreshAnswer(t *testing.T) {
 		}
 	})
 }
+
+func TestAGroupsBakeOutlastsItsLeaderAndAQueuedDeployKeepsItsCommit(t *testing.T) {
+	scenario(t, 2, func(b *testbed) {
+		b.serve(2, "")
+		rs := b.serveReceivers()
+		b.apply("nodes: 2\nnotify: [{url: 'http://chat/', on: [start, hold]}]\ngroups: {staff: [ada], bank: [bob]}\nrollout: {watch: 0s, stages: [{group: staff, watch: 2m}]}")
+		b.deploy("good2", fleet.Options{})
+		b.awaitReason("watching the group staff", 30*time.Second)
+		b.update("notes", func(f fleet.Fleet) (fleet.Fleet, error) {
+			return fleet.Order{}.Queue(f, f.Deploy("good", "test", fleet.Options{}, b.wall()).From(fleet.Provenance{Commit: "abc"}), "request", b.wall()), nil
+		})
+		b.Run(100 * time.Second)
+		b.replaceControllers()
+		b.awaitNotices(rs, "start 2, start 3") // It waits for a minute, so the watch cannot have begun again.
+		b.update("notes", func(f fleet.Fleet) (fleet.Fleet, error) {
+			return f.Hold(fleet.Hold{Group: "bank", Until: b.wall().Add(time.Hour)}, b.wall())
+		})
+		if taken := b.awaitNotices(rs, "start 2, start 3, hold 3"); taken[1].Commit != "abc" || !strings.Contains(taken[2].Message, "the group bank is held") {
+			t.Errorf("the notices are %+v", taken)
+		}
+	})
+}

@@ -57,8 +57,16 @@ func TestTheDashboardSaysWhetherADeployMadeThingsWorse(t *testing.T) {
 
 func TestTheDashboardShowsWhatATeamHasArranged(t *testing.T) {
 	w := newWorld(t)
+	w.deploy(fleet.Options{})
+	w.complete("notes")
 	w.edit(func() {
 		w.embellish = func(s *fleet.Status) {
+			s.AwaitsPromotion, s.Seen.Group = true, "staff"
+			s.Groups = []fleet.GroupStatus{
+				{Name: "staff", Cells: 2, Releases: []int{2}, Staged: true},
+				{Name: "bank", Cells: 1, Followers: 1, Releases: []int{1}, Hold: &fleet.Hold{Until: time.Now(), By: "bob"}, Misses: []string{"the program"}},
+			}
+			s.Queued = &fleet.QueueStatus{Cause: troubledCell, By: "eve", Since: time.Now(), Provenance: fleet.Provenance{Commit: "9f2c1e7"}, Reason: "the fleet is frozen"}
 			s.Freeze = &fleet.Freeze{Reason: troubledCell, By: "ada"}
 			s.Checks = []fleet.CheckStatus{
 				{Name: "errors", State: fleet.CheckFailing, Detail: "errors is 0.4, above its max of 0.1", Failed: 1, Failures: 3},
@@ -71,5 +79,13 @@ func TestTheDashboardShowsWhatATeamHasArranged(t *testing.T) {
 	b.AwaitText("#freeze", troubledCell)
 	b.AwaitText("#checks", "It is 0.4, above its max of 0.1")
 	b.AwaitText("#checks", "It has no data")
+	b.AwaitText("#queue", "A deploy is queued by eve")
+	b.AwaitText("#queue", "9f2c1e7")
+	b.AwaitText("#queue", "It waits because the fleet is frozen.")
+	b.AwaitText("#groups", "2 cells · on release 2 · goes first")
+	b.AwaitText("#groups", "Held by bob until")
+	b.AwaitText("#groups", "It misses the program")
+	b.AwaitText("#title", "Every cell is on release 2, except those of bank.")
+	b.AwaitText("#promote", "Promote past the group staff")
 	w.lookAt(b, "team")
 }

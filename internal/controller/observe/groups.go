@@ -3,6 +3,7 @@ package observe
 import (
 	"fmt"
 	"slices"
+	"time"
 
 	"sluice.dev/sluice/internal/protocol/fleet"
 	"sluice.dev/sluice/internal/protocol/keyspace"
@@ -41,6 +42,10 @@ func narrateGroups(before, after fleet.Fleet) (events []fleet.Event) {
 		if happened {
 			events = append(events, fleet.Event{Kind: kind, Release: newest.Number, Message: fmt.Sprintf(format, args...)})
 		}
+	}
+	for _, h := range after.Holds {
+		old := before.HoldOn(h.Group)
+		tell(old == nil || !old.Until.Equal(h.Until), "held", "the group %s is held until %s", h.Group, h.Until.UTC().Format(time.RFC3339))
 	}
 	for _, h := range before.Holds {
 		tell(!after.IsHeld(h.Group), "group", "the hold on the group %s has ended", h.Group)

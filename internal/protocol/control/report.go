@@ -238,10 +238,9 @@ func (r *Report) Unserved() evidence.Share {
 	return evidence.Share{Hits: unserved, Of: unserved + r.Traffic.Users.Of}
 }
 
-// Charted is Unserved, with the requests that failed or were invalid among its hits.
-func (r *Report) Charted() evidence.Share {
-	all := r.Unserved()
-	return evidence.Share{Hits: all.Hits + r.Traffic.Users.Hits + r.Traffic.Invalid, Of: all.Of + r.Traffic.Invalid}
+// Answered counts the requests of users that the node has answered. Its hits are those that failed or were invalid.
+func (t Traffic) Answered() evidence.Share {
+	return evidence.Share{Hits: t.Users.Hits + t.Invalid, Of: t.Users.Of + t.Invalid}
 }
 
 // Usage describes what a node consumes.

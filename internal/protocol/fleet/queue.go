@@ -23,6 +23,7 @@ type QueueStatus struct {
 	Cause   string    `json:"cause"`
 	By      string    `json:"by,omitempty"`
 	Since   time.Time `json:"since"`
+	Provenance
 	// Reason says what it waits for.
 	Reason string `json:"reason"`
 }
@@ -59,7 +60,7 @@ func (f Fleet) QueueStatus(now time.Time) *QueueStatus {
 		return nil
 	}
 	r := f.Queued.Release
-	return &QueueStatus{Request: r.QueuedAs, Digest: r.Digest, Cause: r.Cause, By: r.By, Since: r.Created, Reason: f.OwnReleaseWaits(now)}
+	return &QueueStatus{Request: r.QueuedAs, Digest: r.Digest, Cause: r.Cause, By: r.By, Since: r.Created, Provenance: r.Provenance, Reason: f.OwnReleaseWaits(now)}
 }
 
 // Upkeep ends the holds that are over, and makes the release that is due: the queued one, or else the one that ends a hold.

@@ -92,6 +92,8 @@ function drawFleet() {
   $("checks-section").hidden = !status.checks?.length;
 }
 
+const stageOf = ({ seen }) => (seen.group ? `the group ${seen.group}` : `${seen.stage}%`);
+
 function drawButtons() {
   const { id, status, history, paused, rollbackTarget } = shown;
   const held = paused || !!status.verdict;
@@ -103,9 +105,9 @@ function drawButtons() {
   // The target and the status come in two answers, which a new release may fall between.
   turnOff($("rollback"), busy || !rollbackTarget || history.at(-1).release !== status.release);
   turnOff($("promote"), busy);
-  mean($("promote"), `${id} ${status.release} ${status.seen.stage} ${status.awaitsPromotion}`);
+  mean($("promote"), `${id} ${status.release} ${stageOf(status)} ${status.awaitsPromotion}`);
   $("resume").className = held && !status.verdict ? "primary" : "";
-  $("promote").textContent = `Promote past ${status.seen.stage}%`;
+  $("promote").textContent = `Promote past ${stageOf(status)}`;
   if (!status.awaitsPromotion && document.activeElement === $("promote")) $("title").focus();
   $("promote").hidden = !status.awaitsPromotion;
   turnOff($("accept"), busy);
@@ -332,7 +334,7 @@ $("pause").onclick = () => {
 };
 $("promote").onclick = () => {
   const page = shown;
-  const what = `release ${page.status.release} of ${page.name} past ${page.status.seen.stage}%`;
+  const what = `release ${page.status.release} of ${page.name} past ${stageOf(page.status)}`;
   confirm(`Promote ${what}?`, "Promote", () => order(page, "promote", { verb: `promote ${what}`, done: `Promoted ${what}` }));
 };
 $("accept").onclick = () => {

@@ -18,7 +18,7 @@ export function queue({ queued }) {
 }
 
 export function groups({ groups = [] }) {
-  const facts = (g) => [plural(g.cells, "cell"), g.followers && `and ${plural(g.followers, "other")} by chance`,
+  const facts = (g) => [plural(g.cells, "cell"), g.followers && `${plural(g.followers, "other")} by chance`,
     g.releases?.length && `on release ${g.releases.join(" and ")}`, g.staged && "goes first"].filter(Boolean).join(" · ");
   return h("ul.rows", null, groups.map((g) => h("li", null,
     h("b", null, g.name), " ", !!g.hold && h("span.badge.Paused", null, "Held"), h("small", null, facts(g)),

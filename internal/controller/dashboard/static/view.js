@@ -40,10 +40,15 @@ export function hostList(hosts) {
     unusual.map((host) => h("p", null, h(`i.dot.${host.drained ? "Asleep" : "Paused"}`), `${host.name} ${state(host)}`)));
 }
 
+function butGroups({ groups = [], release }) {
+  const behind = groups.filter((group) => group.releases?.some((own) => own < release));
+  return behind.length > 0 ? `, except those of ${behind.map((group) => group.name).join(" and ")}` : "";
+}
+
 export function title(status, paused, url) {
   const judged = status.judgedUntil ? ` It is still being judged, until ${clock(status.judgedUntil)}.` : "";
   const held = paused && status.done ? " Rollouts are paused: the next release will wait for Resume." : "";
-  const reason = status.verdict ? `No more cells will move to release ${status.release}.` : reasonOf(status) || (status.done ? `Every cell is on release ${status.release}.${judged}` : "");
+  const reason = status.verdict ? `No more cells will move to release ${status.release}.` : reasonOf(status) || (status.done ? `Every cell is on release ${status.release}${butGroups(status)}.${judged}` : "");
   return h("div", null,
     h("h1", null, status.name, h(`span.badge.${unwell(status) && status.phase === "Ready" ? "" : stateOf(status)}`, null, words(stateOf(status))),
       !!status.unproven && badge("Unproven"), !!held && h("span.badge.Paused", null, "Rollouts paused"), !!url && address(url)),

@@ -356,6 +356,7 @@ func describePlan(p admin.RestorePlan) string {
 	add(p.Repeats != 0, "Restore %d was asked to do the same.", p.Repeats)
 	add(p.Contested != 0, "Some cells that restore %d has dealt with have changed since, so this needs --resume %[1]d to leave those, or --again to take them too.", p.Contested)
 	add(p.Waits, "It first waits for the rollout to reach every cell, and counts again then.")
+	add(p.Hold != "", "Nothing is restored while %s.", p.Hold)
 	add(p.Serving != 0, "Release %d still serves, and will go on writing: if it is bad, run `sluice rollback %s` first.", p.Serving, p.Fleet)
 	return strings.Join(lines, "\n")
 }

@@ -19,7 +19,9 @@ type team struct {
 // runGrouped is one seeded run of a team that deploys, queues, holds and rolls back while groups' ranges are split and gathered.
 func runGrouped(s *simulation) error {
 	s.set(func() { s.rate = 50 })
-	c := team{newOperator(s, 4), fleet.DefaultSpec().Rollout, fleet.Groups{"staff": {"c0", "absent"}, "beta": {"c1"}, "acme": {"c2", "c3"}, "bank": {"c4"}}}
+	c := team{newOperator(s, 4), fleet.DefaultSpec().Rollout, fleet.Groups{
+		"staff": fleet.Members("c0", "absent"), "beta": fleet.Members("c1"), "acme": fleet.Members("c2", "c3"), "bank": fleet.Members("c4"),
+	}}
 	c.policy.Watch, c.policy.Rehearse = pick(c.random, []time.Duration{0, 500 * time.Millisecond}), between(c.random, 0, 300*time.Millisecond)
 	staff, beta := fleet.Stage{Group: "staff", Watch: time.Second}, fleet.Stage{Group: "beta", Manual: true}
 	c.policy.Stages = pick(c.random, [][]fleet.Stage{nil, {staff}, {staff, beta}, {staff, {Percent: 50}}})

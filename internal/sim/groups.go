@@ -19,7 +19,7 @@ type groupAudit struct {
 }
 
 func hasCellOf(f fleet.Fleet, group string, r keyspace.Range) bool {
-	return slices.ContainsFunc(f.Spec.Groups[group], func(cell string) bool { return r.Contains(keyspace.HashOf(cell)) })
+	return slices.ContainsFunc(f.Spec.Groups[group], func(cell fleet.Member) bool { return r.Contains(cell.Hash) })
 }
 
 // isGroupRange reports whether a range is too small to count, and has a cell of some group.
@@ -50,13 +50,13 @@ func (s *simulation) auditGroups(f fleet.Fleet) {
 			if !passed && !completed && f.Newest().Number == before.Newest().Number {
 				break
 			}
-			l, err := s.leaseOf(cell, f.Depth)
-			on := s.floored(l).Floor
+			l, err := s.findLease(keyspace.At(cell.Hash, f.Depth), cell.Hash)
+			on := s.floored(s.effective(l.Value)).Floor
 			if _, known := f.Release(on); err == nil && on != 0 && !known {
-				s.oracle.violate("%s is on release %d, which has left the history", cell, on)
+				s.oracle.violate("range %s is on release %d, which has left the history", l.Value.Range, on)
 			}
 			if err == nil && (passed || completed) && on < rollout.Release {
-				s.oracle.violate("release %d has gone past the group %s, and %s is on release %d", rollout.Release, group, cell, on)
+				s.oracle.violate("release %d has gone past the group %s, and range %s is on release %d", rollout.Release, group, l.Value.Range, on)
 			}
 		}
 	}

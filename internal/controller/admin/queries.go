@@ -97,7 +97,6 @@ func describe(f fleet.Fleet) Description {
 		Name: f.Name, ID: f.ID, Paused: f.Paused, Spec: f.Spec, Limits: f.Config.Limits, StrictReads: f.Config.StrictReads,
 		Tokens: []string{}, History: []Release{},
 	}
-	d.Groups = nil // A viewer is not told cells' names. The status has the rest.
 	d.Env, d.Secrets = f.Config.Names()
 	d.PreviewEnv, d.PreviewSecrets = fleet.Config{Shared: f.ForPreviews}.Names()
 	for _, token := range f.Tokens {

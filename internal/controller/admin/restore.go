@@ -116,6 +116,8 @@ type RestorePlan struct {
 	// Serving is the release that did the harm, if none has been asked to replace it. Waits says that one has, and is yet to reach every cell.
 	Serving int  `json:"serving,omitempty"`
 	Waits   bool `json:"waits,omitempty"`
+	// Hold is set if it waits for a held group, and says which.
+	Hold string `json:"hold,omitempty"`
 }
 
 // UndoQuery names a rollback.
@@ -329,6 +331,9 @@ func (s *server) planRestore(ctx context.Context, q RestoreQuery) (none plannedR
 		Ref: q.Ref, Pin: Pin{f.ID}, RestoreRequest: p.Request, Reach: p.Plan.Reach(), UnknownCells: p.Plan.Unknown,
 		After: p.After, Repeats: p.Same.Number, Joins: p.Same.Running(), Waits: p.Waits, Contested: p.Plan.Contested,
 	}
+	if p.Waits {
+		plan.Hold = f.HoldBelow(max(f.RestoreFloor(p.Request.Scope), f.HeldFloor()))
+	}
 	if q.Where != "" {
 		plan.Unmatched = &p.Plan.Unmatched
 	}
@@ -411,7 +416,7 @@ func (s *server) beginRestore(ctx context.Context, o RestoreOrder) (none fleet.R
 	ctx, cancel := context.WithTimeout(ctx, beginPatience)
 	defer cancel()
 	return restores.Await(ctx, id, func(r fleet.Restore) bool {
-		return r.Phase == fleet.RestoreWaiting && r.Floor != 0 || r.Planned() || !r.Running()
+		return r.Phase == fleet.RestoreWaiting && r.Awaited() != 0 || r.Planned() || !r.Running()
 	})
 }
 

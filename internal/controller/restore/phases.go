@@ -38,7 +38,7 @@ func nextSecond(now time.Time) time.Time { return now.UTC().Truncate(time.Second
 func New(f fleet.Fleet, q fleet.RestoreRequest, key string, shown cellops.Reach, now time.Time) fleet.Restore {
 	r := fleet.Restore{RestoreRequest: q, Key: key, Phase: fleet.RestoreWaiting, Reach: shown, Began: nextSecond(now), Incumbent: f.Progress.LastCompleted()}
 	if q.Cell == nil {
-		r.Floor = f.RestoreFloor(q.Scope)
+		r.Floor, r.HeldFloor = f.RestoreFloor(q.Scope), f.HeldFloor()
 	}
 	return r
 }

@@ -82,7 +82,7 @@ func (s *Restorer) Preview(ctx context.Context, q Query, withLetters bool) (p Pr
 	}
 	p.After = all.OfFleet().Number
 	p.Same, _ = all.Same(p.Request)
-	p.Waits = p.Request.Cell == nil && s.belowFloor(f.FloorWithHolds(f.RestoreFloor(p.Request.Scope)))
+	p.Waits = p.Request.Cell == nil && s.belowFloor(max(f.RestoreFloor(p.Request.Scope), f.HeldFloor()))
 	var matched restore.Plan
 	if q.Where != "" {
 		// A repeat does what the first attempt did, so it reads no cell. Those may no longer have the statement's columns.
@@ -236,7 +236,7 @@ func (s *Restorer) Begin(ctx context.Context, o Order) (id int, _ error) {
 			return all.Spend(fleet.SpentKey{Key: o.key(), Joined: id, At: s.Now(), Single: o.Single}), nil
 		}
 		r.Number = max(all.NextID(f), f.LastRestore+1)
-		if _, behind := all.Ahead(r.Number); !behind && !s.belowFloor(r.Floor) {
+		if _, behind := all.Ahead(r.Number); !behind && !s.belowFloor(r.Awaited()) {
 			r = restore.AfterWaiting(r, s.Now())
 		}
 		if r.Selection != "" {

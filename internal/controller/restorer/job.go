@@ -161,15 +161,9 @@ func (j *job) ranges(r fleet.Restore) sweep.Wanted {
 }
 
 func (j *job) awaitFloor(ctx context.Context, r fleet.Restore) error {
-	for {
+	for floor := r.Awaited(); floor != 0; {
 		f, _ := j.Fleet.Record()
-		nodes, floor := j.Fleet.Nodes(), r.Floor
-		if r.Cell == nil {
-			floor = f.FloorWithHolds(floor)
-		}
-		if floor == 0 {
-			break
-		}
+		nodes := j.Fleet.Nodes()
 		reason := restore.Unserved(nodes.holders(), nodes.Stranded, sweep.Everywhere, floor)
 		if hold := f.HoldBelow(floor); reason != "" && hold != "" {
 			reason = hold

@@ -309,6 +309,12 @@ func (s *Restorer) Unreadable() error {
 	return err
 }
 
+// MayBeRestoring reports whether a restore of the fleet is under way, or the record that would say so has yet to be read.
+func (s *Restorer) MayBeRestoring() bool {
+	all, loaded, _, unreadable := s.look()
+	return !loaded && unreadable == nil || all.OfFleet().Running()
+}
+
 // OfFleet describes the latest restore that is not of a single cell. Its Number is zero if there is none.
 func (s *Restorer) OfFleet() fleet.RestoreStatus {
 	s.mu.Lock()

@@ -205,6 +205,8 @@ func setScalar(into reflect.Value, text string) (err error) {
 		*p, err = parsePace(trimmed)
 	case *Nodes:
 		p.Min, err = parseCount(trimmed)
+	case *Member:
+		*p, err = parseMember(text)
 	case *Stage:
 		p.Percent, err = parseCount(strings.TrimSuffix(trimmed, "%"))
 	default:

@@ -1,6 +1,7 @@
 package fleet
 
 import (
+	"encoding/json"
 	"fmt"
 	"maps"
 	"slices"
@@ -8,8 +9,42 @@ import (
 	"sluice.dev/sluice/internal/protocol/keyspace"
 )
 
-// Groups has the names of each group's cells. A group goes first if it has a stage, and stays behind if it is held. It cannot do both.
-type Groups map[string][]string
+// Groups has each group's cells. A group goes first if it has a stage, and stays behind if it is held. It cannot do both.
+type Groups map[string][]Member
+
+// Member is a cell of a group. Only its name's hash is kept, so that no copy of the record has a name that is purged later.
+type Member struct {
+	Hash keyspace.Hash `json:"hash,string"`
+}
+
+// Members returns the cells of these names.
+func Members(names ...string) []Member {
+	members := make([]Member, len(names))
+	for i, name := range names {
+		members[i].Hash = keyspace.HashOf(name)
+	}
+	return members
+}
+
+func parseMember(name string) (Member, error) {
+	if keyspace.CheckName(name) != nil {
+		return Member{}, fmt.Errorf(`a cell's name of 1 to %d bytes, other than "." and ".."`, keyspace.MaxNameBytes)
+	}
+	return Members(name)[0], nil
+}
+
+// UnmarshalJSON also takes a cell's name, for callers of the admin API.
+func (m *Member) UnmarshalJSON(data []byte) (err error) {
+	type plain Member
+	var name string
+	if json.Unmarshal(data, &name) != nil {
+		return json.Unmarshal(data, (*plain)(m))
+	}
+	if *m, err = parseMember(name); err != nil {
+		return fmt.Errorf("want %w", err)
+	}
+	return nil
+}
 
 // MaxGroupedCells bounds the cells of all groups together, since each takes about ten more leases.
 const MaxGroupedCells = 256
@@ -25,28 +60,25 @@ func (g Groups) Names() []string { return slices.Sorted(maps.Keys(g)) }
 
 // Without returns the groups without some cells.
 func (g Groups) Without(cells []string) Groups {
-	g = maps.Clone(g)
+	g, gone := maps.Clone(g), Members(cells...)
 	for name, members := range g {
-		g[name] = slices.DeleteFunc(slices.Clone(members), func(cell string) bool { return slices.Contains(cells, cell) })
+		g[name] = slices.DeleteFunc(slices.Clone(members), func(m Member) bool { return slices.Contains(gone, m) })
 	}
 	return g
 }
 
-// problem is File.problem for the groups. It quotes no cell's name.
+// problem is File.problem for the groups.
 func (g Groups) problem() (key, problem string) {
 	if len(g) > maxGroups {
 		return "groups", fmt.Sprintf("want at most %d groups", maxGroups)
 	}
-	first := map[string]string{}
+	first := map[Member]string{}
 	for _, name := range g.Names() {
 		if !namePattern().MatchString(name) {
 			return "groups." + name, nameRule
 		}
 		for i, cell := range g[name] {
 			key := fmt.Sprintf("groups.%s[%d]", name, i)
-			if err := keyspace.CheckName(cell); err != nil {
-				return key, err.Error()
-			}
 			if first[cell] != "" {
 				return key, "this cell is already " + first[cell]
 			}

@@ -1,6 +1,7 @@
 package fleet
 
 import (
+	"encoding/json"
 	"fmt"
 	"reflect"
 	"strings"
@@ -16,7 +17,7 @@ func TestAFileWithBadGroupsIsRefused(t *testing.T) {
 	for file, want := range map[string]string{
 		"groups: {Staff: [a]}":                                          "groups.Staff: want 1 to 63",
 		"groups: {a: [x], b: [x]}":                                      "groups.b[0]: this cell is already groups.a[0]",
-		`groups: {a: [""]}`:                                             "groups.a[0]: a cell's name",
+		`groups: {a: [""]}`:                                             "groups.a[0]: want a cell's name",
 		"groups: {a: x}":                                                "groups.a: want a list",
 		"groups: {a: [" + strings.Join(many, ",") + "]}":                "at most 256 cells",
 		"rollout: {stages: [{group: a}]}":                               `no group named "a"`,
@@ -71,7 +72,7 @@ func (w *week) queue(program string) {
 }
 
 func (w *week) upkeep() (changed bool) {
-	w.Fleet, changed = w.Upkeep(monday)
+	w.Fleet, changed = w.Upkeep(monday, false)
 	return changed
 }
 
@@ -107,7 +108,7 @@ func TestWhatAHoldRefuses(t *testing.T) {
 func TestTheEndOfAHoldIsAReleaseThatARollbackLooksPast(t *testing.T) {
 	w := newWeek(t)
 	w.Migration = &MigrationJob{Release: 2, State: MigrationRunning}
-	if w.upkeep() || w.FloorWithHolds(0) != 2 || !strings.Contains(w.HoldBelow(2), "sluice group unhold notes acme") {
+	if w.upkeep() || w.HeldFloor() != 2 || !strings.Contains(w.HoldBelow(2), "sluice group unhold notes acme") {
 		t.Fatalf("the hold does not stand: %+v", w.Fleet)
 	}
 	w.do(w.Unhold("acme", monday))
@@ -166,9 +167,30 @@ func TestWhatDropsAQueuedDeploy(t *testing.T) {
 	}
 }
 
+func TestTheRecordHasNoNameOfAGroupsCell(t *testing.T) {
+	var sent, stored Groups
+	if err := json.Unmarshal([]byte(`{"staff": ["ada@example.com"]}`), &sent); err != nil {
+		t.Fatal(err)
+	}
+	data, _ := json.Marshal(sent)
+	if err := json.Unmarshal(data, &stored); err != nil || strings.Contains(string(data), "ada") || !reflect.DeepEqual(stored["staff"], Members("ada@example.com")) {
+		t.Errorf("%s is read as %v: %v", data, stored, err)
+	}
+}
+
+func TestAHoldDoesNotRunOutUnderARestore(t *testing.T) {
+	w, late := newWeek(t), monday.Add(2*time.Hour)
+	if _, changed := w.Upkeep(late, true); changed {
+		t.Error("the restore would begin unasked")
+	}
+	if f, _ := w.Upkeep(late, false); f.Holds != nil || !f.Newest().EndsHold {
+		t.Errorf("the holds are %v, and the release is %+v", f.Holds, f.Newest())
+	}
+}
+
 func TestAPurgedCellLeavesItsGroup(t *testing.T) {
 	groups := newWeek(t).Spec.Groups
-	if left := groups.Without([]string{"ada", "acme"}); !reflect.DeepEqual(left, Groups{"staff": {"007"}, "acme": {}}) || len(groups["staff"]) != 2 {
+	if left := groups.Without([]string{"ada", "acme"}); !reflect.DeepEqual(left, Groups{"staff": Members("007"), "acme": {}}) || len(groups["staff"]) != 2 {
 		t.Errorf("%v is left of %v", left, groups)
 	}
 }

@@ -92,9 +92,10 @@ func (f Fleet) checkHolds(spec Spec) error {
 }
 
 // holdIsOver reports whether a hold's time is up, or a rollback has taken the place of its group's release.
-func (f Fleet) holdIsOver(h Hold, now time.Time) bool {
+// Its time does not end it under a restore, which may have waited for days, and would then undo those with nobody watching.
+func (f Fleet) holdIsOver(h Hold, now time.Time, restoring bool) bool {
 	undone := func(k Kept) bool { return k.Group == h.Group && f.isRolledBack(k.Release) }
-	return !now.Before(h.Until) || slices.ContainsFunc(f.Progress.Kept, undone)
+	return !now.Before(h.Until) && !restoring || slices.ContainsFunc(f.Progress.Kept, undone)
 }
 
 // isRolledBack reports whether a rollback has brought back other code in place of a release's.
@@ -126,11 +127,8 @@ func (f Fleet) caughtUp(now time.Time) Fleet {
 		return f
 	}
 	newest := f.Newest()
-	next := Release{Digest: newest.Digest, Cause: "the end of a hold", EndsHold: true}
-	if f.Progress.State(newest.Number).Standing == OnTrial {
-		next.RollbackOnFailure = newest.RollbackOnFailure
-	}
-	if f = f.add(next, now); f.Migration.Running() && f.Migration.Release == newest.Number { // The job has been waiting for these cells.
+	f = f.add(Release{Digest: newest.Digest, Cause: "the end of a hold", EndsHold: true}, now)
+	if f.Migration.Running() && f.Migration.Release == newest.Number { // The job has been waiting for these cells.
 		job := *f.Migration
 		job.Release = f.Newest().Number
 		f.Migration = &job
@@ -147,13 +145,13 @@ func (f Fleet) Misses(release int) (misses []string) {
 	return append(misses, was.Config.differences(f.Newest().Config)...)
 }
 
-// FloorWithHolds returns the release that a restore of the fleet waits for: its own floor, or the last completed one while cells lack that.
-func (f Fleet) FloorWithHolds(floor int) int {
+// HeldFloor returns the last completed release if that has left cells behind, and otherwise zero. A restore of the fleet waits for it.
+func (f Fleet) HeldFloor() int {
 	completed := f.Progress.LastCompleted()
 	if slices.ContainsFunc(f.Progress.Kept, func(k Kept) bool { return k.Release < completed }) {
-		return max(floor, completed)
+		return completed
 	}
-	return floor
+	return 0
 }
 
 // HoldBelow tells an operator how to end the wait for a group that is held before some release. It is empty if none is.

@@ -97,6 +97,8 @@ type Restore struct {
 	Phase RestorePhase `json:"phase,omitempty"`
 	// Floor is the release that every cell must be on first. An earlier one would write again.
 	Floor int `json:"floor,omitempty"`
+	// HeldFloor is a later one, which held groups lacked when the restore was ordered. It only waits for that.
+	HeldFloor int `json:"heldFloor,omitempty"`
 	// Incumbent is the latest release that had reached every cell when it was asked for.
 	Incumbent int `json:"incumbent,omitempty"`
 	// Reach counts its plan. Until that is saved, it is what the operator was shown.
@@ -159,6 +161,9 @@ func (r Restore) Cancel(force bool) Restore {
 	}
 	return r
 }
+
+// Awaited returns the release that every cell must be on before the restore begins, or zero.
+func (r Restore) Awaited() int { return max(r.Floor, r.HeldFloor) }
 
 // RestoreStatus is a restore as its controller sees it. Its Tally may be ahead of the record's.
 type RestoreStatus struct {

@@ -320,7 +320,7 @@ func (all Restores) Ahead(id int) (Restore, bool) {
 	if r, found := all.latest(func(r Restore) bool { return r.Number != id && r.hasTurn() }); found {
 		return r, true
 	}
-	return all.latest(func(r Restore) bool { return r.Number < id && r.Phase == RestoreWaiting && r.Floor == 0 })
+	return all.latest(func(r Restore) bool { return r.Number < id && r.Phase == RestoreWaiting && r.Awaited() == 0 })
 }
 
 // RanAfter reports whether one restore took its cells after another. That of a fleet may have waited for a rollback, while later ones went ahead.

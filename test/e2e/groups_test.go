@@ -28,7 +28,7 @@ func TestStaffGoFirstWhileACustomerIsHeldAndDeploysQueue(t *testing.T) {
 	c.Apply("name: notes\nnodes: 3\ngroups: {staff: [load-1, load-2, gone], acme: [load-3]}\nrollout: {watch: 0s, stages: [{group: staff, manual: true}]}")
 	wantRefusal(t, c, "--until", "group", "hold", fleet, "acme")
 	c.Run("group", "hold", fleet, "acme", "--until", "3d")
-	c.Run("deploy", fleet, notesWith(t, `CREATE TABLE tags (name)`), "--accept", "all")
+	c.Run("deploy", fleet, notesWith(t, `CREATE TABLE tags (name)`))
 	awaitStatus(c, func(s record.Status) bool { return s.AwaitsPromotion })
 	wantOnly(t, c, load, 2, 1, 2)
 
@@ -39,11 +39,13 @@ func TestStaffGoFirstWhileACustomerIsHeldAndDeploysQueue(t *testing.T) {
 		dropped <- err
 	}()
 	awaitStatus(c, func(s record.Status) bool { return s.Queued != nil })
-	queued := background(c, "deploy", fleet, program, "--queue", "--urgent", "--wait")
+	queued := background(c, "deploy", fleet, program, "--queue", "--rollback-on-failure", "--wait")
 	if err := <-dropped; err == nil || !strings.Contains(err.Error(), "was dropped") {
 		t.Errorf("the first deploy in the queue ended with %v", err)
 	}
 	c.Run("rollout", "promote", fleet)
+	awaitStatus(c, func(s record.Status) bool { return s.AwaitsPromotion && s.Release == 3 })
+	c.Run("rollout", "promote", fleet, "--group", "staff")
 	queued()
 	wantOnly(t, c, load, 1, 3)
 	if list := c.Run("group", "list", fleet); !strings.Contains(list, "held until") || !strings.Contains(list, "misses the program") {
@@ -62,8 +64,6 @@ func TestStaffGoFirstWhileACustomerIsHeldAndDeploysQueue(t *testing.T) {
 
 	c.Run("group", "unhold", fleet, "acme", "--wait")
 	wantOnly(t, c, load, 1)
-	c.Do(post("/gone/notes", "soon purged", nil))
-	c.Run("cell", "delete", fleet, "gone", "--purge", "--yes")
 	if tally := load.Verify(); tally.Failed() > 0 {
 		t.Errorf("requests failed: %+v", tally)
 	}

@@ -101,6 +101,7 @@ when it was written. [The manual](../README.md#documentation) describes the prod
 | [What bounds a wide step](wide-steps.md) |  |
 | [Paced steps](paced-steps.md) |  |
 | [Freezes and a second person](second-person.md) | [dotenv-files](dotenv-files.md), [seeds-and-promotion](seeds-and-promotion.md) |
+| [Groups go first or stay behind, on a node of their own](groups.md) |  |
 | [A rollout traces itself](rollout-trace.md) |  |
 | [A rollout on a busy machine](busy-machine.md) |  |
 | [Fleets take turns to start nodes](turns-to-start.md) |  |

@@ -24,7 +24,7 @@ func (o *Fleet) locateNamed() {
 	o.Named = nil
 	for _, group := range groups.Names() {
 		for _, cell := range groups[group] {
-			hash := keyspace.HashOf(cell)
+			hash := cell.Hash
 			for depth := o.Record.Depth; depth <= keyspace.MaxDepth; depth++ {
 				if at := o.ledger.leaves[keyspace.At(hash, depth)]; at != nil {
 					o.Named = append(o.Named, Named{group, hash, keyspace.At(hash, depth), at.holder})

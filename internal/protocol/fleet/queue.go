@@ -64,12 +64,13 @@ func (f Fleet) QueueStatus(now time.Time) *QueueStatus {
 }
 
 // Upkeep ends the holds that are over, and makes the release that is due: the queued one, or else the one that ends a hold.
-func (f Fleet) Upkeep(now time.Time) (_ Fleet, changed bool) {
+// Restoring says that a restore of the fleet may be under way.
+func (f Fleet) Upkeep(now time.Time, restoring bool) (_ Fleet, changed bool) {
 	holds, newest, queued := len(f.Holds), f.Newest().Number, f.Queued
 	if f.Deleted {
 		return f, false
 	}
-	f = f.withoutHolds(func(h Hold) bool { return f.holdIsOver(h, now) })
+	f = f.withoutHolds(func(h Hold) bool { return f.holdIsOver(h, now, restoring) })
 	if queued != nil && f.OwnReleaseWaits(now) == "" {
 		f = f.startQueued(now)
 	} else {

@@ -239,3 +239,15 @@ func TestTheOldPlaceKeepsItsDataIfTheNewOneHasLostIt(t *testing.T) {
 		}
 	})
 }
+
+func TestACellThatIsTooLargeForTheLogMoves(t *testing.T) {
+	InWorld(t, Scripted(Blobs), func(t *testing.T, w *World) {
+		east, west := ends(w)
+		const sum = `SELECT count(*) || ' ' || hex(substr(max(v), 1, 8)) FROM t`
+		want := Describe(w.Expect(Keyed(w.Script("a", Megabyte, Megabyte, Megabyte, sum), "k"), "200 48 "))
+		Check(east.MoveTo(west).Run(t.Context()))
+		west.Crash()
+		west.Expect(Keyed(west.Script("a", Megabyte, Megabyte, Megabyte, sum), "k"), want)
+		west.Expect(west.Script("a", sum), want)
+	})
+}

@@ -163,6 +163,8 @@ func (s *server) checkMove(ctx context.Context, c MoveCheck) (digest string, _ e
 		return "", err
 	} else if newest := f.Newest().Number; f.Progress.LastCompleted() != newest {
 		return "", fleet.ConflictError(fmt.Sprintf("release %d of %s has yet to reach every cell", newest, c.Fleet))
+	} else if held := f.HoldBelow(newest); held != "" {
+		return "", fleet.ConflictError(held)
 	}
 	if c.Leaves {
 		err = s.refuseIfMailWaits(ctx, c.CellRef)

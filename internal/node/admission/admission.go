@@ -183,7 +183,7 @@ func (s *Server) Serve(ctx context.Context, r *link.Request) (*link.Response, er
 			return rejection, nil
 		}
 		if q.IsDetached() {
-			return s.offerDetached(ctx, q)
+			return s.Detached.Offer(ctx, q)
 		}
 		work, commit, keyWasFree = q.Job(), q.Commit, q.KeyWasFree
 	}
@@ -201,18 +201,6 @@ func (s *Server) Serve(ctx context.Context, r *link.Request) (*link.Response, er
 		return nil, err
 	}
 	return a.Response(r), nil
-}
-
-// offerDetached looks for a fence first, since such a request may never open its cell. It needs nothing else of the cell, which may be damaged.
-func (s *Server) offerDetached(ctx context.Context, q *request.Attempt) (*link.Response, error) {
-	a, proof, err := q.AnswerIfFenced(ctx, s.Kernel)
-	switch {
-	case err != nil && !kernel.IsDamage(err):
-		return nil, err
-	case a.Status != 0:
-		return a.Response(q.Request), kernel.Prove(ctx, proof)
-	}
-	return s.Detached.Offer(ctx, q)
 }
 
 func (s *Server) longestBody(r *link.Request) int64 {

@@ -20,6 +20,7 @@ import (
 	"sluice.dev/sluice/internal/protocol/cellmove"
 	"sluice.dev/sluice/internal/protocol/cellops"
 	"sluice.dev/sluice/internal/protocol/purge"
+	"sluice.dev/sluice/internal/testkit"
 )
 
 func TestKeysAndTimersTravelAndNoRestoreIsHeardOf(t *testing.T) {
@@ -261,9 +262,13 @@ func TestNeitherADetachedRequestNorAQuestionReachesAFencedCell(t *testing.T) {
 		east, west := ends(w)
 		w.Expect(w.Request("a", "/"), "200 n=1.")
 		moveUntil(east, west, "leave")
-		w.Expect(w.Request("a", "/d"), "refused: the cell is moving")
+		if got := w.Detach(w.Request("a", "/d")); !got.IsPostponed() {
+			t.Errorf("a detached request got %s", got.Rest())
+		}
 		Check(east.MoveTo(west).Run(t.Context()))
-		w.Expect(w.Request("a", "/d"), "410 the cell has moved")
+		if got := w.Detach(w.Request("a", "/d")).Rest(); !strings.HasPrefix(got, "410 the cell has moved") {
+			t.Errorf("a detached request got %s", got)
+		}
 		w.Expect(w.Request("b", "/ask"), "refused: a question to another cell had no answer: the cell has moved")
 	})
 }

@@ -24,6 +24,7 @@ import (
 )
 
 func TestKeysAndTimersTravelAndNoRestoreIsHeardOf(t *testing.T) {
+	testkit.Slow(t)
 	app := Counter(map[string]http.HandlerFunc{"/timer": func(_ http.ResponseWriter, r *http.Request) { SetTimer(r.Context(), 5*time.Second) }})
 	app.OnTimer = func(ctx context.Context, _ string, _ []byte) error {
 		Must(From(ctx).Tx.Exec(`UPDATE counter SET n = n + 1000`))
@@ -193,6 +194,7 @@ func TestARestoreBringsNoFenceBackAndUndoesNoArrival(t *testing.T) {
 }
 
 func TestMailHoldsAMoveAndWaitsForACellThatIsAway(t *testing.T) {
+	testkit.Slow(t)
 	var closed atomic.Bool
 	InWorld(t, Gated(&closed), func(t *testing.T, w *World) {
 		east, west := ends(w)

@@ -8,7 +8,7 @@ import (
 )
 
 func init() {
-	m := removal{"an urgent release has no stop but its canary", " || release.Urgent && passed[n.Release] > 0", ""}
+	m := removal{"an urgent release has no stop but its canary", " || release.SkipsStages() && passed[n.Release] > 0", ""}
 	mutants, scripted[m.safeguard] = append(mutants, m), "TestTheReleasesAfterAnUrgentOneShareAStage"
 }
 

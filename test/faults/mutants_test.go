@@ -56,7 +56,7 @@ var safeguards = []safeguard{
 	}},
 	{"the waiting shrink", "TestFightingControllers", "the fleet shrank in mid-rollout", []mutant.Removal{
 		{Safeguard: "a shrink that waits for the rollout", Old: "s.nodes < saved.nodes && r.Ended.IsZero()", New: "false"},
-		{Safeguard: "no shrinking step in a rollout", Old: "case len(steps) > 0, roll.Open():", New: "case len(f.Holders) <= size.Nodes && (len(steps) > 0 || roll.Open()):"},
+		{Safeguard: "no shrinking step in a rollout", Old: "case len(steps) > 0, roll.Open() && !roll.Bakes():", New: "case len(f.Holders) <= size.Nodes && (len(steps) > 0 || roll.Open()):"},
 	}},
 	{"the epoch at hosts", "TestFightingControllers", "a deposed leader were obeyed.*/host/start", []mutant.Removal{
 		{Safeguard: "the epoch at hosts", Old: "o.LeaderEpoch < s.leaderEpoch", New: "false"},

@@ -101,7 +101,7 @@ func deployCommand(g *globals) *cobra.Command {
 		key    keyFlag
 		files  envFiles
 	)
-	cmd := clientCommand(g, "deploy FLEET [PROGRAM]", "Make the next release from an executable, a Go package or a folder with a package.json", func(ctx context.Context, s session, args []string) error {
+	cmd := clientCommand(g, "deploy FLEET PROGRAM", "Make the next release from an executable, a Go package or a folder with a package.json", func(ctx context.Context, s session, args []string) error {
 		began := time.Now()
 		if err := wanted.Check(); err != nil {
 			return badInput("%w", err)

@@ -34,6 +34,9 @@ func ParseFile(data []byte) (File, error) {
 	if err := lines.read(root, "", reflect.ValueOf(&file).Elem()); err != nil {
 		return File{}, err
 	}
+	if len(file.Groups) == 0 {
+		file.Groups = nil
+	}
 	if lines["nodes.max"] == 0 {
 		file.Nodes.Max = file.Nodes.Min
 	}

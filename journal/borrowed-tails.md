@@ -86,3 +86,25 @@ From [the full-size run](where-the-time-goes-with-wills.md), by the hosts' sampl
 
 The third rollback used 0.73 processor-seconds for each node above the steady rate. The rest of that is starts, streams and indexes.
 A node's assured rate for streams goes by its own cores, so nine nodes on a full host do not yield. Slowing them would lengthen that host's rollback, and was not tried. **Loans have not run at full size.**
+
+## The other requests, at 1,000 nodes
+
+A run with 1,000 nodes on 37 machines, before loans, made 90 to 130 requests for each node, where one machine makes 30. A listing counts once for each of four store processes, which explains 12.
+
+**Proofs were 24.** Each node caused about eight PUTs, GETs and DELETEs of no known kind. Our first guess was a start's probe, but that is three PUTs. They were [proofs that two processes share the store](one-address-and-two-stores.md).
+A node is meant to have its leader's place, so that leader and gateways need none. Since bc3d07c0 it took its credentials from its supervisor, and the place with them.
+A caller remembers four places, so with 20 hosts the leader and each gateway proved themselves to most new nodes, and a gateway's first call waited for a PUT and a GET.
+One machine has one place and never showed it. We gave each role its own, in a copy of the source, and logged the proofs.
+
+| change | saves, for each node |
+| --- | --- |
+| A node keeps its leader's place. | Three requests for the leader and for each gateway. |
+| A giver deletes its log by name. It lists only after a failed deletion, or with an own slot on its way. The janitor finds what landed later. | Two listings. |
+| Four reads open connections for a mark, in place of 12. A short cut has no more slots, and the lane takes the mark too. On a store of several processes it may now need a handshake, which was not timed. | Eight GETs. |
+
+With 16 nodes, 8 hosts, one gateway and a place for each role, a rollback made 747 requests above the steady rate before, and 436 after, in one run each. Proofs fell from 55 to 32.
+
+**Left.** A node proves itself to its two relays. Using its supervisor's proof would save six requests, but a proof counts only for the process that made it, on purpose.
+So do the three rejected PUTs of a start stay. A node makes 8 PUTs that land and 2 DELETEs, and with those two causes 17 writes.
+
+That run's rollback stood for 12 s at `logs_keeping_up`, and wrote 7,712 packs, as if 120 givers had given up on their heirs' uploads of 7 GB. We expect loans to end that, and changed no patience.

@@ -133,7 +133,7 @@ This has not been counted at full size.
 | both lanes are named in one swap | one PUT |
 | a log's slots and tail objects go in one request | one DELETE |
 
-Not built: a will and the closing of the log could share a swap, for one PUT, but the heir must be told between the two. Closing could delete by name, for two LISTs, but would miss appends that landed late.
+Not built: a will and the closing of the log could share a swap, for one PUT, but the heir must be told between the two. [Later changes](borrowed-tails.md) removed the LISTs of closing, and most of the reads for connections.
 
 ## What a tester found
 

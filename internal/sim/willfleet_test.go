@@ -51,7 +51,7 @@ func TestARolloutAsksLittleOfTheStoreForEachNode(t *testing.T) {
 					puts += n
 				}
 			}
-			if t.Log(counts); all > 30*nodes || puts > 10*nodes || counts["PUT packs"]+counts["PUT leases"] > 0 {
+			if t.Log(counts); all > 20*nodes || puts > 10*nodes || counts["PUT packs"]+counts["PUT leases"] > 0 {
 				t.Errorf("rollout %d of %d nodes made %d requests, of which %d are PUTs", i, nodes, all, puts)
 			}
 		}

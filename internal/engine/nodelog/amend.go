@@ -4,6 +4,8 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"math"
+	"slices"
 
 	"sluice.dev/sluice/internal/base/bucket"
 	"sluice.dev/sluice/internal/base/record"
@@ -13,14 +15,20 @@ import (
 // Close ends and deletes the log of a node that holds no lease and will take none. From the given revisions on, its former leases do not name it.
 func (w *Writer) Close(ctx context.Context, moved Revisions) error {
 	w.quit(engine.ErrRetired)
-	next, _ := w.Progress()
+	w.mu.Lock()
+	next, mayLandLate := w.next, slices.ContainsFunc(w.queue, func(b *batch) bool { return b.leaveOwn != nil })
+	w.mu.Unlock()
 	// Safeguard: a will that outlasts its log.
 	empty := func(s *State) { s.Phase, s.Trim, s.Tails, s.End, s.Addr = Sealed, next, Tails{}, next, "" }
 	before, after, err := w.dropTails(ctx, nil, withLeases(moved, empty))
 	if err != nil {
 		return err
 	}
-	return deleteLog(ctx, w.store, w.node, before, after, func(listedSlot) bool { return false })
+	if w.littered || mayLandLate {
+		return deleteLog(ctx, w.store, w.node, before, after, func(listedSlot) bool { return false })
+	}
+	// What landed after it had been deleted is rare, and left to the janitor.
+	return deleteUnnamed(ctx, w.store, w.node, after, w.takeOwn(math.MaxUint64), before.tailKeys(w.node))
 }
 
 // Renumber returns once every fencer is sure to find that the node has reached a release.

@@ -54,9 +54,6 @@ func readMark(r *codec.Reader) Mark {
 // Mark queues m after all that has been appended, and returns the number of the slot that it will be in.
 func (w *Writer) Mark(m Mark) uint64 { return w.add(m.append, lane.Urgent) }
 
-// warmedSlots is enough for each of a few endpoints to get connections for a mark and the batches before it.
-const warmedSlots = 12
-
 // ExpectMark opens the connections that a mark will need. A writer that saves in lanes has none for its own
 // slots, and with a handshake that short cut is no shorter than the lane. It asks for slots that are yet to be written.
 func (w *Writer) ExpectMark(ctx context.Context) {
@@ -67,7 +64,7 @@ func (w *Writer) ExpectMark(ctx context.Context) {
 		return
 	}
 	var reads sync.WaitGroup
-	for slot := next; slot < next+warmedSlots; slot++ {
+	for slot := next; slot < next+mostShortCuts; slot++ {
 		reads.Go(func() {
 			if body, err := w.store.Bucket.Open(bucket.WarmingWrites(ctx), SlotKey(w.node, slot), 0, 0); err == nil {
 				_ = body.Close() // Only the connection is wanted.

@@ -77,7 +77,9 @@ func (w *Writer) Trim(ctx context.Context, needed Needed) error {
 		return err
 	}
 	w.trimmed, w.chain = mark, next
-	return errors.Join(w.deleteBelow(ctx, mark), deleteUnnamed(ctx, w.store, w.node, after, nil, before.tailKeys(w.node)))
+	err = deleteUnnamed(ctx, w.store, w.node, after, w.takeOwn(mark), before.tailKeys(w.node))
+	w.littered = w.littered || err != nil
+	return err
 }
 
 // dropTails is advance for a change that replaces the record's tail objects. It returns the record as it was, and as it is.

@@ -24,6 +24,9 @@ type Keys struct {
 
 // With returns the settings with other keys.
 func (c Config) With(k Keys) Config {
+	// The node keeps the place of the leader that started it. With its supervisor's, every gateway would have to prove
+	// itself to each new node through the store, while requests wait.
+	k.Credentials.Place = c.Credentials.Place
 	c.Credentials, c.Relays, c.StorePins = k.Credentials, k.Relays, k.Store.Pins
 	if k.Store.AccessKey != "" && c.Store.SessionToken == "" { // A session's token works only with the key that came with it.
 		c.Store.AccessKey, c.Store.SecretKey = k.Store.AccessKey, k.Store.SecretKey

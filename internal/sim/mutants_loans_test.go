@@ -14,7 +14,7 @@ func init() {
 		{removal{"borrowing once at most", "!c.borrowsNoMore && ", ""}, either},
 		{removal{"sparing the tail objects that an heir names", "n.Will == nil ||", "true ||"}, either},
 		{removal{"sparing the tail objects that a giver names", " && !namedFrom(authorOf(key), key)", ""}, either},
-		{removal{"deleting a dead node's loans", "loanKeys(loans)...", "loanKeys(loans[:0])..."}, either},
+		{removal{"deleting a dead node's loans", "loanKeys(loans)...", "loanKeys(loans[:0])..."}, "TestWillsInARowSaveOnlyTheLastMomentsWrites"},
 		{removal{"the epoch in a share", "c.Epoch == share.Epoch && ", ""}, packed},
 		{removal{"the position in a share", " && c.Slot >= share.LogFrom", ""}, packed},
 		{removal{"lending on only what is in no pack", " && l.LogFrom <= lease.CarriedSlot", ""}, packed},

@@ -66,7 +66,7 @@ func (s *Stallable) Put(ctx context.Context, key string, data []byte, when bucke
 
 // World is nodes on real engines, and a test in the place of their gateway and controller.
 type World struct {
-	// starting guards nodes against the engines, which dial in the background.
+	// starting guards nodes against the engines and the relays, which call them in the background.
 	starting sync.Mutex
 	T        testing.TB
 	App      App
@@ -80,6 +80,8 @@ type World struct {
 	Wrap func(engine.Engine) engine.Engine
 	// WrapApp, if set, comes between each node that starts and its app.
 	WrapApp func(app.Runtime) app.Runtime
+	// Linked has Link called as each node starts, before it can have cells.
+	Linked bool
 	// ExpiryLag, unless zero, is that of each engine that starts.
 	ExpiryLag time.Duration
 	// WallAhead is a time.Duration by which the nodes' wall clock is wrong. A node goes by that, as one of version 0.3.0 did, until it is told the time.
@@ -161,6 +163,9 @@ func (w *World) Start(release int) []control.Move {
 	w.starting.Lock()
 	defer w.starting.Unlock()
 	w.Nodes, w.engines, w.Node, w.Kill = append(w.Nodes, n), append(w.engines, started), n, kill
+	if w.Linked {
+		w.Link()
+	}
 	return []control.Move{{To: config.Node, Ranges: EveryCell}}
 }
 
@@ -194,7 +199,9 @@ func (w *World) Request(cell, path string) *link.Request {
 
 // Attempt sends an attempt to the present node.
 func (w *World) Attempt(r *link.Request) <-chan *link.Response {
+	w.starting.Lock()
 	n, attempt, done := w.Node, *r, make(chan *link.Response, 1)
+	w.starting.Unlock()
 	attempt.Node = n.Kernel.Name
 	go func() { done <- n.Do(w.T.Context(), &attempt) }()
 	return done

@@ -146,7 +146,11 @@ func (s *service) expectCalls(t *testing.T, want string) {
 
 func inWorld(t *testing.T, f func(*testing.T, *World, *service)) {
 	s := new(service)
-	InWorld(t, agent(s.script), func(t *testing.T, w *World) { f(t, w, s) }, WithGrace)
+	InWorld(t, agent(s.script), func(t *testing.T, w *World) {
+		w.Linked = true
+		w.Link()
+		f(t, w, s)
+	}, WithGrace)
 }
 
 func post(w *World, path, body, want string) {

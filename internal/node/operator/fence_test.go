@@ -35,7 +35,7 @@ func TestKeysAndTimersTravelAndNoRestoreIsHeardOf(t *testing.T) {
 	for _, older := range []string{"east", "west"} {
 		t.Run(older, func(t *testing.T) {
 			InWorld(t, app, func(t *testing.T, w *World) {
-				time.Sleep(time.Hour)
+				time.Sleep(15 * time.Minute)
 				east, west := ends(w)
 				if older == "west" {
 					east, west = west, east
@@ -201,7 +201,7 @@ func TestMailHoldsAMoveAndWaitsForACellThatIsAway(t *testing.T) {
 		closed.Store(true)
 		w.Expect(w.Mailing("a", "b 1"), "200")
 		w.Expect(w.Mailing("b", "a 1"), "200")
-		time.Sleep(time.Hour)
+		time.Sleep(15 * time.Minute)
 		if err := east.MoveTo(west).Run(t.Context()); err == nil || !strings.Contains(err.Error(), "has mail to deliver") {
 			t.Fatalf("the move says %v", err)
 		}
@@ -209,7 +209,7 @@ func TestMailHoldsAMoveAndWaitsForACellThatIsAway(t *testing.T) {
 			t.Errorf("mail waits in %q", sender)
 		}
 		closed.Store(false)
-		w.ExpectLog(time.Hour, "a", "b:1")
+		w.ExpectLog(11*time.Minute, "a", "b:1")
 		if sender := Must(w.Operator.Mover.SenderTo(t.Context(), "a")); sender != "" {
 			t.Errorf("mail waits in %q", sender)
 		}
@@ -218,10 +218,10 @@ func TestMailHoldsAMoveAndWaitsForACellThatIsAway(t *testing.T) {
 		time.Sleep(time.Minute)
 		Check(east.MoveTo(west).Run(t.Context()))
 		west.Expect(west.Mailing("b", "a elsewhere"), "200")
-		west.ExpectLog(time.Hour, "a", "b:1 b:elsewhere")
+		west.ExpectLog(11*time.Minute, "a", "b:1 b:elsewhere")
 		Check(west.MoveTo(east).Run(t.Context()))
 		w.Expect(w.Mailing("a", "b 2"), "200")
-		w.ExpectLog(time.Hour, "a", "b:1 b:elsewhere b:2")
+		w.ExpectLog(11*time.Minute, "a", "b:1 b:elsewhere b:2")
 		w.ExpectLog(0, "b", "a:1 a:2")
 	})
 }

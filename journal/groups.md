@@ -70,6 +70,7 @@ One slot in the fleet's record has the whole release but for its number and sett
 - **A restore's wait was put in its job.** A restore with no floor never enters that phase, as the test on real processes showed by restoring beside a held group. It is now fixed when the restore is ordered, so that it takes no place in the line of restores either.
   That raised another danger: a hold that ran out days later would have started the forgotten restore, and undone those days. A hold no longer runs out under a restore.
 - **Any stage of over five minutes was a bake,** in which no successors are kept and the fleet may shrink. A transcript that relies on successors standing ready at a stage of ten minutes failed. A bake is now over an hour.
+- **A group's stage waited for enough requests, as a canary does.** The simulation gives every node the same traffic, and hid that. On real processes a stage with no watch took 3 s, and at full size 256 cells would never have enough. It now lasts for its watch, and longer only on a doubt.
 
 ## Left as it is
 

@@ -120,7 +120,7 @@ func (s *State) tryCanary(stood time.Duration) {
 		s.Verdict = finding.Reason
 	case finding.Outcome >= judge.Doubtful:
 		s.doubt = wait.If(stood < max(timing.Doubt, finding.Patience), judged{finding.Reason})
-	case finding.Outcome == judge.Unproven:
+	case finding.Outcome == judge.Unproven && !s.beforeGroup(): // A few named cells may well be idle, and the canary is still to come.
 		traffic := f.Nodes.Any(func(n *node) bool { return f.Tallies[n.Release].Recent.Requests > 0 })
 		s.doubt = wait.If(stood < timing.Trial && traffic, judged{finding.Reason})
 	}

@@ -105,6 +105,6 @@ One machine has one place and never showed it. We gave each role its own, in a c
 With 16 nodes, 8 hosts, one gateway and a place for each role, a rollback made 747 requests above the steady rate before, and 436 after, in one run each. Proofs fell from 55 to 32.
 
 **Left.** A node proves itself to its two relays. Using its supervisor's proof would save six requests, but a proof counts only for the process that made it, on purpose.
-So do the three rejected PUTs of a start stay. A node makes 8 PUTs that land and 2 DELETEs, and with those two causes 17 writes.
+A start keeps its three rejected PUTs too. A node makes 8 PUTs that land and 2 DELETEs. With those three, and four writes for proofs, that is 17.
 
 That run's rollback stood for 12 s at `logs_keeping_up`, and wrote 7,712 packs, as if 120 givers had given up on their heirs' uploads of 7 GB. We expect loans to end that, and changed no patience.

@@ -5,6 +5,7 @@ import (
 	"strings"
 	"testing"
 
+	"sluice.dev/sluice/internal/bench/rig"
 	"sluice.dev/sluice/internal/bench/testcluster"
 	record "sluice.dev/sluice/internal/protocol/fleet"
 )
@@ -64,6 +65,8 @@ func TestStaffGoFirstWhileACustomerIsHeldAndDeploysQueue(t *testing.T) {
 
 	c.Run("group", "unhold", fleet, "acme", "--wait")
 	wantOnly(t, c, load, 1)
+	// The customer's node leaves the fleet, and the staff keep theirs.
+	testcluster.Await(c, func() ([]rig.Process, error) { return c.Rig.Nodes(c.Context(), fleet) }, func(all []rig.Process) bool { return len(all) == nodes+1 })
 	if tally := load.Verify(); tally.Failed() > 0 {
 		t.Errorf("requests failed: %+v", tally)
 	}

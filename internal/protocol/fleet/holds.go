@@ -127,7 +127,7 @@ func (f Fleet) caughtUp(now time.Time) Fleet {
 		return f
 	}
 	newest := f.Newest()
-	f = f.add(Release{Digest: newest.Digest, Cause: "the end of a hold", EndsHold: true}, now)
+	f = f.add(Release{Digest: newest.Digest, Cause: "for cells that are no longer held", EndsHold: true}, now)
 	if f.Migration.Running() && f.Migration.Release == newest.Number { // The job has been waiting for these cells.
 		job := *f.Migration
 		job.Release = f.Newest().Number

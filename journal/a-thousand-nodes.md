@@ -47,8 +47,8 @@ Other tenants took a median 4 to 5% of a host's time, 9 to 19% of the worst host
 
 **None counts. The store is what grows.**
 
-1. Heirs uploaded their givers' tails again, 7 GB each time. A call then took up to 1.8 s, and the gate held the rollback for 12 s because leases lagged. [Loans](carried-tails.md) came after this run.
-2. A node costs about 100 requests where the target is 30. 36 of them are outside the fleet's usual folders, which fits the probe of the store at each start.
+1. Heirs uploaded their givers' tails again, 7 GB each time. A call then took up to 1.8 s, and the gate held the rollback for 12 s because leases lagged. [Loans](borrowed-tails.md) came after this run.
+2. A node costs about 100 requests where the target is 30. We took 36 of them for the probe of the store at each start. They were [callers' proofs](borrowed-tails.md) that they share it.
 3. A step takes at most one node of each host, so 50 nodes a host need 50 steps, whatever their speed.
 
 The leader is not the bottleneck: 32 core-seconds for 1,000 nodes, against 20 for 180. Planning is a tenth of that, decoding reports a seventh, and handshakes with new nodes a fourteenth.

@@ -117,7 +117,7 @@ func (v *visit) work() error {
 
 // pulseAfter is the time between greetings on hosts that have been busy for so long. Every holder there sends them, so they add to the load.
 func pulseAfter(busyFor time.Duration) time.Duration {
-	return min(max(busyFor/2/pulse, 1)*pulse, slowestPulse)
+	return min(max((busyFor/2).Truncate(pulse), pulse), slowestPulse)
 }
 
 // takePulse waits for about so long, and then greets the successor again.

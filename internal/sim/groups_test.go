@@ -301,7 +301,7 @@ func TestTheLargestGroupAddsOneStepToARollout(t *testing.T) {
 		}
 		measure := func(what string) (took time.Duration, steps, requests int) {
 			b.rollOut(time.Minute) // The measured one begins as a fleet's later rollouts do.
-			b.Run(5 * time.Second)
+			b.Run(2 * time.Minute) // Ranges that have been split are swept once, with or without a rollout.
 			began, before := b.Now(), calls()
 			b.rollOut(time.Minute)
 			rollout := b.record().Progress.Rollout

@@ -45,7 +45,7 @@ In the simulation, with 60 nodes on 10 hosts, a store at 20 ms, default settings
 | a hold | 15.73 s | 13 | 5,706 |
 | setting the group apart, once | 2.3 s | | 7,633; leases go from 1,024 to 2,516 |
 
-`TestTheLargestGroupAddsOneStepToARollout` keeps that bound on 10 nodes. `sluice bench many-nodes --grouped 256` measures it on real processes.
+`TestTheLargestGroupAddsOneStepToARollout` keeps that bound on 10 nodes. Both wait two minutes after the splits, since each new range is swept once: 5 s after them, a rollout on 10 nodes counted 1,858 requests in place of 1,131. `sluice bench many-nodes --grouped 256` measures it on real processes.
 
 ## The end of a hold
 
@@ -74,5 +74,5 @@ One slot in the fleet's record has the whole release but for its number and sett
 
 ## Left as it is
 
-A later release is compared with the held one on the held node's samples. Differences are accepted by route and path, not by the release that they are against, so one that was accepted for release 6 shows again for release 7.
+A later release is compared with the held one on the held node's samples. Differences are accepted by route and path, not by the release that they are against, so one that was accepted for release 6 shows again for release 7, as it did on real processes.
 To carry the acceptance over would also hide a new fault of 7 at the same path.

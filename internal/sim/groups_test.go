@@ -214,6 +214,24 @@ func TestAHeldRangeThatHasNoHolderStaysOnItsRelease(t *testing.T) {
 	})
 }
 
+func TestAHeldReleaseThatNoLongerStartsHoldsUpOnlyItsGroup(t *testing.T) {
+	scenario(t, 3, func(b *testbed) {
+		b.serveTeam(2, "")
+		b.hold("acme", time.Hour)
+		b.deploy("good2", fleet.Options{})
+		b.awaitRelease(2)
+		b.set(func() { b.spoil = map[string]string{"good": abort} })
+		lost := b.holderOf("c2")
+		lost.kill()
+		b.await("a word on the group", time.Minute, func() bool { return strings.Contains(b.status("notes").Groups[0].Reason, "no longer runs") })
+		b.deploy("good3", fleet.Options{})
+		b.await("release 3 on the other cells", 2*time.Minute, func() bool { return b.record().Progress.Reached(3) })
+		b.expectOn(1, "c2", "c3")
+		b.unhold("acme")
+		b.awaitRecovery(2*time.Minute, lost)
+	})
+}
+
 func TestAHoldEndsAtItsTimeOrWithARollbackFromItsRelease(t *testing.T) {
 	scenario(t, 3, func(b *testbed) {
 		b.serveTeam(2, "")

@@ -3,6 +3,7 @@ package guest_test
 import (
 	"context"
 	"fmt"
+	"net/http"
 	"strings"
 	"testing"
 
@@ -20,18 +21,27 @@ const endlessAnswer = `if (path === "slow") { console.log("begun"); await new Pr
 		console.log("begun");
 		return new Response(body);
 	}
+	const headers = path === "endless" || path === "waits" ? {} : { "Content-Type": "text/event-stream" };
+	if (path === "waits" || path === "works") {
+		const end = performance.now() + 1500, pause = (resolve) => path === "waits" ? setTimeout(resolve, 50) : setImmediate(resolve);
+		const start = async (stream) => { while (performance.now() < end) await new Promise(pause); stream.enqueue(Buffer.from("a")); stream.close(); };
+		return new Response(new ReadableStream({ start }), { headers });
+	}
 	if (path !== "rows") {
 		put();
 		const start = (stream) => { stream.enqueue(Buffer.from("a")); if (path === "short") stream.close(); console.log("begun"); };
 		const body = new ReadableStream({ start, cancel() { console.log("cancelled"); } });
-		return new Response(body);
+		return new Response(body, { headers });
 	}`
 
-func TestAHandlerThatStreamsFailsWithTheRemedy(t *testing.T) {
+func TestOnlyAHandlerThatWaitsForEventsFailsWithTheRemedy(t *testing.T) {
 	withFetch(t, endlessAnswer, func(_ *testing.T, r *rig) {
-		for path, want := range map[string]string{"short": "200 a", "endless": "500 the handler panicked"} {
+		for path, want := range map[string]string{"short": "200 a", "waits": "200 a", "works": "200 a", "events": "500 the handler panicked"} {
 			r.Expect(r.call("a", path, ""), want)
 		}
+		get := r.call("a", "events", "")
+		get.Method = http.MethodGet
+		r.Expect(get, "500 the handler panicked")
 		r.awaitOutput("cancelled")
 		r.Expect(r.call("a", "rows", ""), "200 1")
 		var said string
@@ -45,7 +55,8 @@ func TestAHandlerThatStreamsFailsWithTheRemedy(t *testing.T) {
 }
 
 func TestOnlyAnAnswersBodyEndsWhenItsClientLeaves(t *testing.T) {
-	for path, want := range map[string][2]string{"download": {"refused: the client has left", "200 0"}, "slow": {"", "200 1"}} {
+	undone := [2]string{"refused: the client has left", "200 0"}
+	for path, want := range map[string][2]string{"endless": undone, "download": undone, "slow": {"", "200 1"}} {
 		t.Run(path, func(t *testing.T) {
 			withFetch(t, endlessAnswer, func(t *testing.T, r *rig) {
 				ctx, leave := context.WithCancel(t.Context())

@@ -11,27 +11,6 @@ function isDecoded(headers: Headers): boolean {
   return codings?.every((coding) => known.has(coding.trim())) ?? false;
 }
 
-const fetchedBodies = new WeakSet<object>();
-
-/** Reports whether an answer's body is that of one from `fetch`. */
-export function isFetched({ body }: Response): boolean {
-  return body !== null && fetchedBodies.has(body);
-}
-
-/** Lets `isFetched` know such a body in any answer. */
-export function markFetchedBodies(): void {
-  const real = Object.getOwnPropertyDescriptor(Response.prototype, "body") as { get: (this: Response) => object | null };
-  Object.defineProperty(Response.prototype, "body", {
-    get(this: Response): object | null {
-      const body = real.get.call(this);
-      if (body && this.type !== "default") {
-        fetchedBodies.add(body);
-      }
-      return body;
-    },
-  });
-}
-
 /** Has the headers of each answer from `fetch`, and of its clones, describe the body that the app gets. */
 export function describeDecodedBodies(): void {
   const real = Object.getOwnPropertyDescriptor(Response.prototype, "headers") as { get: (this: Response) => Headers };

@@ -1,6 +1,5 @@
 import { CellContext, RunContext, type Occasion } from "./contexts.js";
 import type { Outcome } from "./events.js";
-import { isFetched } from "./fetched.js";
 import { abortableRequestOf, requestOf, textOf } from "./light.js";
 import { locationFields } from "./location.js";
 import type { Run } from "./run.js";
@@ -9,13 +8,13 @@ import { Type, typeName, type Reader } from "./wire.js";
 /** An answer's body goes to the node in parts of this size, so that the node can stop it at its limit. */
 const partBytes = 256 << 10;
 
-/** A body that has not ended after so many ticks was meant to stream. They are counted, so that a pause of the process is only one. */
+/** Events that keep the thread idle for so many ticks were meant to stream. Neither a pause of the process nor slow work uses the ticks up. */
 const streamTicks = 10;
 const tickMillis = 100;
 
 const cannotStream =
-  "a handler's answer is sent only when it is whole, and this one's body has not ended within a second: " +
-  "to stream it, name the request in detached() and answer it in serve(), or else use cell.stream()";
+  "a handler's answer is sent only when it is whole, and this one's events have not ended within a second: " +
+  "to stream them, name the request in detached() and answer it in serve(), or else use cell.stream()";
 
 /** Returns the request and its client's address, or else the answer to one that the Fetch standard cannot express. */
 export function readRequest(frame: Reader, signal?: AbortSignal): [Request | Response, string] {
@@ -56,14 +55,16 @@ function sendAnswer(occasion: Occasion, request: Request | Response, answer: Res
   if (text !== undefined && text.length < partBytes) {
     return { data: text, status: answer.status };
   }
-  const isDownload = isFetched(answer) && !/^text\/event-stream/i.test(answer.headers.get("content-type") ?? "");
-  return isDownload ? sendBody(occasion.run, answer) : sendUnlessItStreams(occasion.run, answer);
+  const hasEvents = /^text\/event-stream/i.test(answer.headers.get("content-type") ?? "");
+  return hasEvents ? sendUnlessItStreams(occasion.run, answer) : sendBody(occasion.run, answer);
 }
 
 async function sendUnlessItStreams(run: Run, answer: Response): Promise<Outcome> {
-  let ticks = 0;
+  let [ticks, idle] = [0, performance.nodeTiming.idleTime];
   const timer = setInterval(() => {
-    if (++ticks === streamTicks) {
+    const before = idle;
+    idle = performance.nodeTiming.idleTime;
+    if (idle - before >= tickMillis / 10 && ++ticks === streamTicks) {
       run.fail(new Error(cannotStream));
     }
   }, tickMillis);

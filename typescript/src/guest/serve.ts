@@ -6,7 +6,7 @@ import { listen, queue } from "./channel.js";
 import { labelConsole } from "./console.js";
 import { disownSharedConnections } from "./connections.js";
 import { handle, kindsOf } from "./events.js";
-import { describeDecodedBodies, markFetchedBodies } from "./fetched.js";
+import { describeDecodedBodies } from "./fetched.js";
 import { shieldImmediates } from "./interrupts.js";
 import { allowLag, setLag } from "./lag.js";
 import { admitStandIns } from "./light.js";
@@ -28,7 +28,6 @@ export function serve(load: () => Promise<{ default?: unknown }>): void {
   unpoolBuffers();
   admitStandIns();
   describeDecodedBodies();
-  markFetchedBodies();
   if (process.env.SLUICE_GUEST_TUNNEL) {
     connectThroughNode();
   }

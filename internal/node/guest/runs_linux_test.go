@@ -19,6 +19,15 @@ const runs = {
 		await run.sleep("d", 1);
 		void run.transact("e", (cell) => note(cell, [date.getTime(), bytes, undone, run.id].join()));
 	},
+	async beside(run) {
+		// The second call is made while the first step's function runs.
+		let begin, end;
+		const [begun, ended] = [new Promise((resolve) => (begin = resolve)), new Promise((resolve) => (end = resolve))];
+		const second = begun.then(() => { end(1); return run.step("b", () => 2); });
+		const sum = await Promise.all([run.step("a", () => (begin(), ended)).finally(begin), second]);
+		await run.sleep("c", 1);
+		await run.transact("d", (cell) => note(cell, sum.join()));
+	},
 	throws() { throw new Error("on purpose"); },
 	typo: (run) => run.nothing(),
 	typoInside: (run) => run.transact("a", (cell) => cell.nothing()),
@@ -54,12 +63,13 @@ func TestHowRunsEndInAGuest(t *testing.T) {
 			})
 		}
 		for cell, want := range map[string]string{
-			"values": "done 5", "throws": "failed 0 on purpose", "typo": "stuck 0", "typoInside": "stuck 0", "unsavable": "failed 1 SluiceError: () => 1 could not be cloned",
+			"values": "done 5", "beside": "done 4", "throws": "failed 0 on purpose", "typo": "stuck 0", "typoInside": "stuck 0", "unsavable": "failed 1 SluiceError: () => 1 could not be cloned",
 		} {
 			r.Expect(r.Request(cell, "/start"), "200")
 			awaitRun(cell, want)
 		}
 		r.Expect(r.Request("values", "/log"), "200 7,hi,step-failed no,r")
+		r.Expect(r.Request("beside", "/log"), "200 1,2")
 
 		r.Expect(r.Request("blocks", "/start"), "200")
 		r.Expect(r.Request("blocks", "/task"), "200")

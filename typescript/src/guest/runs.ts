@@ -1,4 +1,5 @@
 // A run's calls. The node keeps the journal and all its rules, so this only passes them on, one at a time.
+import { AsyncLocalStorage } from "node:async_hooks";
 import { serialize } from "node:v8";
 import type { Cell, Payload, Run, RunFunction, Step } from "../index.js";
 import { begin } from "./awaits.js";
@@ -16,6 +17,14 @@ const stepIsDue = "k".charCodeAt(0);
 /** Is what the function gets once it is not to go on. So no `catch` or `finally` takes a wait for a failure. */
 const never = (): Promise<never> => new Promise(() => undefined);
 
+/** One try of a step's or a transaction's function. */
+interface Try {
+  readonly of: "step" | "transaction";
+}
+
+/** Has the try that the running code belongs to, or else its run, as for code that only runs beside a try under `Promise.all`. */
+const enclosing = new AsyncLocalStorage<Try | Run>();
+
 function millisOf(what: string, ms: number): number {
   if (typeof ms !== "number" || Number.isNaN(ms)) {
     throw new RangeError(`${what} must be a number of milliseconds`);
@@ -28,8 +37,7 @@ class DurableContext extends RunContext implements Run {
   readonly #event: Event;
   /** Settles after the last call so far. */
   #last: Promise<unknown> = Promise.resolve();
-  /** Says whose code of the app's is running. */
-  #inside: "step" | "transaction" | undefined;
+  #underWay: Try | undefined;
 
   private constructor(occasion: Occasion, id: string) {
     super(occasion);
@@ -40,10 +48,15 @@ class DurableContext extends RunContext implements Run {
   /** Calls a run's function, and also waits for the calls that it has not awaited. */
   static async lend(occasion: Occasion, id: string, f: (run: Run) => unknown): Promise<void> {
     const run = new DurableContext(occasion, id);
-    await f(run);
+    await enclosing.run(run, f, run);
     for (let awaited; awaited !== run.#last; await ownTurn(null)) {
       await (awaited = run.#last);
     }
+  }
+
+  /** A callback that has lost its context, as on a shared connection, counts as part of the try under way. */
+  get #inside(): Try["of"] | undefined {
+    return enclosing.getStore() === this ? undefined : this.#underWay?.of;
   }
 
   async #call(addFields: (frame: Writer) => Writer, transaction?: (cell: Cell) => Promise<Payload>): Promise<Buffer> {
@@ -69,12 +82,14 @@ class DurableContext extends RunContext implements Run {
     return result.then((value) => value); // A failure that the app ignores must not pass for handled.
   }
 
-  async #within<T>(what: "step" | "transaction", f: () => T | Promise<T>): Promise<Buffer> {
-    this.#inside = what;
+  async #within<T>(of: Try["of"], f: () => T | Promise<T>): Promise<Buffer> {
+    const mine = (this.#underWay = { of });
     try {
-      return serialize(await f());
+      return serialize(await enclosing.run(mine, f));
     } finally {
-      this.#inside = undefined;
+      if (this.#underWay === mine) {
+        this.#underWay = undefined;
+      }
     }
   }
 
@@ -99,7 +114,7 @@ class DurableContext extends RunContext implements Run {
         const transaction = (cell: Cell) => this.#within("transaction", () => f(cell));
         return deserialize(await this.#call((frame) => frame.text("transact").text(name), transaction)) as T;
       } finally {
-        this.#inside = undefined; // A try that was broken off may never end.
+        this.#underWay = undefined; // A try that was broken off may never end.
       }
     });
   }

@@ -47,7 +47,7 @@ func (n *Node) Recover(ctx context.Context, order control.RecoverOrder) error {
 	}
 	n.Kernel.Running.InheritRemains(remains)
 	if order.Exited {
-		n.Features.Roster.NoteExit(order.Lost)
+		n.Features.Roster.NoteExits(order.Lost)
 	}
 	order.LogNext = max(order.LogNext, remains.LogNext(order.Lost))
 	defer n.Arrivals.Greet() // The next report may be a second away.

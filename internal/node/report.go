@@ -65,6 +65,10 @@ func (n *Node) Report(ctx context.Context, order control.ReportOrder) (control.R
 	}
 	report.Feed = n.Outflow.Report()
 	n.Timers.NoteRanges()
+	// Safeguard: a step on a dead node is not waited for.
+	if n.Features.Roster.NoteExits(order.DeadNodes...) {
+		n.Arrivals.Revisit()
+	}
 	n.Arrivals.Greet()
 	n.Timers.RetryFailed(order.RetryFailedFor)
 	hanging := n.Kernel.Hanging()

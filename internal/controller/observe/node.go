@@ -233,6 +233,9 @@ func (o *Fleet) running(n *Node, hostName string, p host.Process) {
 	expected := n.Retiring != 0 || n.Condemned != 0 || !o.Awake()
 	n.Exited, n.Killed, n.Swept = o.Now, p.Killed && !p.OutOfMemory, n.Swept || n.Retiring != 0 && !p.Killed
 	n.Witnessed, n.Remains = p.Witnessed, p.Remains
+	if n.Retiring == 0 || p.Killed {
+		o.noteDeath(n)
+	}
 	o.news.Ended = append(o.news.Ended, n)
 	if n.isLostUnexplained() && !p.Witnessed && !p.Killed && o.Awake() {
 		o.lose(n, blame.Crashed, "exit", fmt.Sprintf("%s ended while its host had no supervisor (%.300s)", n.Name, p.Exit))

@@ -126,6 +126,7 @@ type Fleet struct {
 
 	// datedPacks says when nodes of protocol 6 first reported each damaged pack.
 	datedPacks map[string]time.Time
+	deaths     []death
 	ledger     *ledger
 	ahead      ahead
 	nonce      uint64

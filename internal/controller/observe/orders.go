@@ -68,6 +68,9 @@ func (order Order) NumberFor(n *Node) uint64 {
 func (o *Fleet) Condemn(a action.Action) {
 	if n := o.Node(a.Node); !n.Gone() {
 		n.Condemned, o.news.Ended = o.Now, append(o.news.Ended, n)
+		if n.Holds() { // It is to be fenced, which ends its tasks.
+			o.noteDeath(n)
+		}
 		o.lose(n, a.Cause, "lost", fmt.Sprintf("gave up on %s: %s", n.Name, a.Why))
 	}
 }

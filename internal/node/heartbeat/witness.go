@@ -30,6 +30,14 @@ func (w *Witness) Vouches(node string) bool {
 	return time.Since(t.alive) < CheckInterval
 }
 
+// WasAsked reports whether Vouches has lately been called for a node.
+func (w *Witness) WasAsked(node string) bool {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	_, asked := w.nodes[node]
+	return asked
+}
+
 // TakeForDead notes that a task was given up because nothing showed its node to be alive.
 func (w *Witness) TakeForDead(node string) {
 	w.mu.Lock()

@@ -9,19 +9,23 @@ import (
 // mostExits bounds the nodes that exits remembers. Forgetting one only makes a check listen for its tasks.
 const mostExits = 64
 
-// exits has the last nodes whose processes are known to have ended.
+// exits has the last nodes that are known to have ended, or to be fenced.
 type exits struct {
 	mu    sync.Mutex
 	nodes []string
 }
 
-// NoteExit spares a node's kept tasks the wait for their silence.
-func (r *Roster) NoteExit(node string) {
+// NoteExits spares the kept tasks of nodes the wait for their silence. It reports whether such a wait may have begun.
+func (r *Roster) NoteExits(nodes ...string) (awaited bool) {
 	r.exits.mu.Lock()
 	defer r.exits.mu.Unlock()
-	if !slices.Contains(r.exits.nodes, node) {
-		r.exits.nodes = append(r.exits.nodes[max(len(r.exits.nodes)+1-mostExits, 0):], node)
+	for _, node := range nodes {
+		if !slices.Contains(r.exits.nodes, node) {
+			r.exits.nodes = append(r.exits.nodes[max(len(r.exits.nodes)+1-mostExits, 0):], node)
+			awaited = awaited || r.Witness.WasAsked(node)
+		}
 	}
+	return awaited
 }
 
 // HasExited reports whether a task's node is known to have ended.

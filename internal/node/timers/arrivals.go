@@ -48,6 +48,12 @@ func (a *Arrivals) Greet() {
 	}()
 }
 
+// Revisit calls Table.Arrived in the background, in every cell in which a run may have a leg.
+func (a *Arrivals) Revisit() {
+	l := a.Loop
+	go l.inCellsDueBy(l.kernel.Calendar.ForTimers().Add(mostAfterRefusal), l.table.Arrived)
+}
+
 // without changes all. The others are sorted.
 func without(all, others []string) []string {
 	return slices.DeleteFunc(all, func(cell string) bool {

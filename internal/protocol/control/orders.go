@@ -110,6 +110,8 @@ type ReportOrder struct {
 	Migrate *MigrateOrder `json:"migrate,omitempty"`
 	// LiveTaskNodes has those of the last Report.TaskNodes that are alive and have tasks.
 	LiveTaskNodes []string `json:"liveTaskNodes,omitempty"`
+	// DeadNodes has those that have lately been killed, have crashed or are being fenced. The steps that they ran are begun again at once.
+	DeadNodes []string `json:"deadNodes,omitempty"`
 	// RetryFailedFor, unless zero, is a release that may have mended failed timers and mail. The node tries those at once, one time for each release.
 	RetryFailedFor int `json:"retryFailedFor,omitempty"`
 	// ReliefExpected says that the node's host is starved or stalls, and is about to be emptied. The node bears a longer backlog for a while.

@@ -217,6 +217,11 @@ func (s *server) mountBackup() {
 	serve(s, restoreMark, looks(Admin), s.restoreMark)
 	serveStream(s, readRangePath, touches(Admin, "backup create"), func(ctx context.Context, r rangeRead, w io.Writer) error {
 		return s.atRange(ctx, r.Fleet, r.Pin, r.Range, func(ctx context.Context, n cellops.Node) error {
+			if s.mayHaveRuns(r.Fleet) {
+				if err := n.CheckBackupKeepsRuns(ctx, r.Range); err != nil {
+					return err
+				}
+			}
 			parcels, err := n.ReadRange(ctx, r.RangeQuery)
 			if err != nil {
 				return err

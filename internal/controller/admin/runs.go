@@ -19,6 +19,11 @@ type RunRef struct {
 	Run string `json:"run,omitempty"`
 }
 
+func (s *server) mayHaveRuns(name string) bool {
+	f, err := s.Controller.Fleet(name)
+	return err != nil || f.Progress.HadRuns
+}
+
 func (s *server) mountRuns() {
 	serve(s, ListRuns, touches(Admin, "run list"), func(ctx context.Context, c CellRef) (cellops.Runs, error) {
 		return atHolder(ctx, s, c, func(ctx context.Context, n cellops.Node) (cellops.Runs, error) { return n.ListRuns(ctx, c.Cell) })

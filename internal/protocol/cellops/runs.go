@@ -56,11 +56,13 @@ func (n Node) SteerRuns(ctx context.Context, order SteerOrder) (Runs, error) {
 	return n.callAboutRuns(ctx, SteerRunsPath, order)
 }
 
+var errRunsUnknown = &rpc.Error{Status: http.StatusConflict, Message: "the cell is on a program of Sluice 0.5.0, under which its runs stand still: deploy a newer one first"}
+
 // callAboutRuns is the one place that refuses a node of 0.5.0, whose ServeMux lacks the path.
 func (n Node) callAboutRuns(ctx context.Context, path string, request any) (Runs, error) {
 	runs, err := rpc.Call[Runs](ctx, n.Client, n.Addr, path, request)
 	if refusal, ok := errors.AsType[*rpc.Error](err); ok && refusal.Status == http.StatusNotFound && strings.Contains(refusal.Message, "page not found") {
-		err = &rpc.Error{Status: http.StatusConflict, Message: "the cell is on a program of Sluice 0.5.0, under which its runs stand still: deploy a newer one first"}
+		err = errRunsUnknown
 	}
 	return runs, err
 }

@@ -34,6 +34,7 @@ func Admit(f *diagnose.Fleet, next fleet.Progress) (fleet.Progress, Admission) {
 	if n == nil { // Then nothing can be given to it.
 		return next, a
 	}
+	next.HadRuns = next.HadRuns || n.Report.Schema.Runs
 	if lax := laxReader(f); lax != nil {
 		a.withheld = *lax
 		return lax.judge(f, next), a

@@ -1,6 +1,6 @@
 package controller
 
-// repairProtocol is the first in which nodes repair ranges and compare letters.
+// repairProtocol is the first in which nodes repair ranges, compare letters and move cells between fleets.
 const repairProtocol = 7
 
 // Outdated reports whether some of a fleet's cells are on a program from before repairProtocol. It knows of the nodes that Holders has returned.

@@ -9,6 +9,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"sluice.dev/sluice/internal/base/record"
 	"sluice.dev/sluice/internal/base/rpc"
 	"sluice.dev/sluice/internal/protocol/cellmove"
 	"sluice.dev/sluice/internal/protocol/cellops"
@@ -139,20 +140,39 @@ func atMover[T any](ctx context.Context, s *server, c CellRef, call func(context
 	return atHolder(ctx, s, c, call)
 }
 
-// checkFences comes before an import of any kind, with which a node of protocol 6 would overwrite a fence.
+// checkFences comes before an import into many cells, with which a node of protocol 6 would overwrite a fence.
 func (s *server) checkFences(ctx context.Context, name string) error {
+	return s.refuseIfSigned(ctx, name, func(data record.Store) (bool, error) {
+		signs, err := cellmove.ReadSigns(ctx, data)
+		return len(signs) > 0, err
+	})
+}
+
+// overwriteAtHolder is atHolder for a call that replaces or deletes its cell.
+func (s *server) overwriteAtHolder(ctx context.Context, c CellRef, call func(context.Context, cellops.Node) error) error {
+	_, err := atHolder(ctx, s, c, func(ctx context.Context, n cellops.Node) (None, error) {
+		// It asks once the holder is chosen, so that a rollback cannot come in between.
+		if err := s.refuseIfSigned(ctx, c.Fleet, func(data record.Store) (bool, error) { return cellmove.HasSign(ctx, data, c.Cell) }); err != nil {
+			return None{}, final{err}
+		}
+		return None{}, call(ctx, n)
+	})
+	return err
+}
+
+func (s *server) refuseIfSigned(ctx context.Context, name string, signed func(record.Store) (bool, error)) error {
 	f, err := s.fleetWithCells(ctx, name)
-	if err != nil {
+	if err != nil || f.Parent != "" {
 		return err
 	}
 	if outdated, err := s.Controller.Outdated(name); !outdated || err != nil {
 		return err
 	}
-	switch fenced, err := cellmove.HasSign(ctx, s.dataOf(f.ID)); {
+	switch fenced, err := signed(s.dataOf(f.ID)); {
 	case err != nil:
 		return tryAgain(err.Error())
 	case fenced:
-		return fleet.ConflictError(name + " runs a program of an earlier Sluice, which would overwrite a cell that has moved to another fleet: rebuild the app, and deploy it")
+		return fleet.ConflictError(name + " runs a program of an earlier Sluice, which would overwrite a cell that has been in a move between fleets: rebuild the app, and deploy it")
 	}
 	return nil
 }

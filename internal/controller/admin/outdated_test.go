@@ -14,6 +14,7 @@ import (
 	"sluice.dev/sluice/internal/protocol/cluster"
 	"sluice.dev/sluice/internal/protocol/keyspace"
 	"sluice.dev/sluice/internal/protocol/lease"
+	"sluice.dev/sluice/internal/protocol/purge"
 )
 
 func TestAProgramOfProtocol6IsNotAskedToRepair(t *testing.T) {
@@ -33,10 +34,18 @@ func TestAProgramOfProtocol6MovesNoCellAndOverwritesNoFence(t *testing.T) {
 		t.Errorf("got %v", err)
 	}
 	data := record.Store{Bucket: bucket.Within(w.bucket, cluster.DataPrefix(w.fleet("notes").ID)), Clock: clock.System()}
-	if err := cellmove.PutSign(t.Context(), data); err != nil {
+	if err := cellmove.PutSign(t.Context(), data, "a"); err != nil {
 		t.Fatal(err)
 	}
-	if err := w.client.Import(t.Context(), cell, io.NewSectionReader(strings.NewReader(""), 0, 0), ImportOptions{}); !strings.Contains(fmt.Sprint(err), "would overwrite") {
-		t.Errorf("got %v", err)
+	w.edit(func() { w.holders = map[keyspace.Range]lease.Node{keyspace.Root: {Name: "n"}} })
+	_, purged := PurgeCell.Call(t.Context(), w.client, CellPurge{PurgeRef{Ref: cell.Ref, Purge: purge.NewID()}, cell.Cell})
+	for call, err := range map[string]error{
+		"an import":  w.client.Import(t.Context(), cell, io.NewSectionReader(strings.NewReader(""), 0, 0), ImportOptions{}),
+		"a deletion": w.client.DeleteCell(t.Context(), cell),
+		"a purge":    purged,
+	} {
+		if !strings.Contains(fmt.Sprint(err), "would overwrite") {
+			t.Errorf("%s got %v", call, err)
+		}
 	}
 }

@@ -78,8 +78,8 @@ func (s *server) mountOverwrites() {
 		if d.Key == "" {
 			return None{}, errNoKey
 		}
-		return atHolder(ctx, s, d.CellRef, func(ctx context.Context, n cellops.Node) (None, error) {
-			return None{}, n.Delete(ctx, cellops.Deletion{Cell: d.Cell, Key: d.Key, MayRepeat: d.MayRepeat})
+		return None{}, s.overwriteAtHolder(ctx, d.CellRef, func(ctx context.Context, n cellops.Node) error {
+			return n.Delete(ctx, cellops.Deletion{Cell: d.Cell, Key: d.Key, MayRepeat: d.MayRepeat})
 		})
 	})
 	serveUpload(s, importPath, acts(Admin, "cell import").orPreviewToken(ownPreview), cellsPatience, parseImport, s.importCell)
@@ -89,17 +89,14 @@ func (s *server) mountOverwrites() {
 func (s *server) importCell(ctx context.Context, c cellImport, file io.Reader) error {
 	if c.terms.Key == "" {
 		return errNoKey
-	} else if err := s.checkFences(ctx, c.Fleet); err != nil {
-		return err
 	}
-	_, err := atHolder(ctx, s, c.CellRef, func(ctx context.Context, n cellops.Node) (None, error) {
+	return s.overwriteAtHolder(ctx, c.CellRef, func(ctx context.Context, n cellops.Node) error {
 		terms, err := s.withMigrations(c.terms, c.Fleet)
 		if err != nil {
-			return None{}, err
+			return err
 		}
-		return None{}, n.Import(ctx, terms, file)
+		return n.Import(ctx, terms, file)
 	})
-	return err
 }
 
 // withMigrations sets the terms that are not the client's to choose.

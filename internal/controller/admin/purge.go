@@ -71,8 +71,8 @@ func (s *server) mountPurge() {
 			return p.PurgeRef, err
 		}
 		p.ID = cmp.Or(p.ID, f.ID)
-		return atHolder(ctx, s, CellRef{p.Ref, p.Pin, cellops.Target{Cell: p.Cell}}, func(ctx context.Context, n cellops.Node) (PurgeRef, error) {
-			return p.PurgeRef, n.Purge(ctx, purge.Intent{ID: p.Purge, Cell: p.Cell})
+		return p.PurgeRef, s.overwriteAtHolder(ctx, CellRef{p.Ref, p.Pin, cellops.Target{Cell: p.Cell}}, func(ctx context.Context, n cellops.Node) error {
+			return n.Purge(ctx, purge.Intent{ID: p.Purge, Cell: p.Cell})
 		})
 	})
 	serve(s, purgeProgress, looks(Viewer), s.purgeProgress)

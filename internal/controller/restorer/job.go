@@ -267,11 +267,17 @@ func (j *job) takeBack(ctx context.Context, r fleet.Restore) (fleet.Restore, err
 	if err := j.awaitSecond(ctx, r.Began); err != nil {
 		return r, err
 	}
+	// The plan's cells are held, so none can begin a move after this.
+	signs, err := j.Fleet.Signs(ctx)
+	if err != nil {
+		return r, err
+	}
 	budget, since := j.Fleet.Budget(), j.question(r).Start()
 	var tallies restore.Tallies
 	order := func(ctx context.Context, node cellops.Node, given sweep.Order) error {
 		span := given.Range
-		o := cellops.TakeBack{ID: j.id, Range: span, Moves: keyspace.Within(j.moves, span, cellops.Move.Hash), Since: since, SkipLaterWrites: r.SkipLaterWrites}
+		moves, refused := j.withoutMoved(keyspace.Within(j.moves, span, cellops.Move.Hash), given.Node.Name, signs)
+		o := cellops.TakeBack{ID: j.id, Range: span, Moves: moves, Since: since, SkipLaterWrites: r.SkipLaterWrites}
 		o.OpensSecond = r.Cell != nil
 		if r.Cell == nil {
 			o.BytesPerSecond = max(budget/int64(given.Holders), 1)
@@ -281,7 +287,7 @@ func (j *job) takeBack(ctx context.Context, r fleet.Restore) (fleet.Restore, err
 		tally, err := node.TakeBack(ctx, o)
 		if err == nil {
 			tally.Failure = fmt.Sprintf("%.300s", tally.Failure)
-			tallies.Note(span, tally)
+			tallies.Note(span, tally.Plus(refused))
 		}
 		return err
 	}

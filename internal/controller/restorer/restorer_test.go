@@ -51,6 +51,8 @@ type stage struct {
 	progress    fleet.Progress
 	// releases follow the first three.
 	releases []fleet.Release
+	// moved says that the cell has been in a move between fleets, and knowsMoves that its holder is of protocol 7.
+	moved, knowsMoves bool
 }
 
 func newStage(t *testing.T) *stage {
@@ -135,7 +137,7 @@ func (s *stage) Nodes() (nodes Nodes) {
 		if s.stranded {
 			nodes.Stranded = cellops.Damaged{keyspace.Root: "a pack is missing"}
 		} else {
-			nodes.Live = append(nodes.Live, Node{Holder: sweep.Holder{Node: lease.Node{Name: "holder", Release: 3}, Ranges: []keyspace.Range{keyspace.Root}}})
+			nodes.Live = append(nodes.Live, Node{Holder: sweep.Holder{Node: lease.Node{Name: "holder", Release: 3}, Ranges: []keyspace.Range{keyspace.Root}}, KnowsMoves: s.knowsMoves})
 		}
 	})
 	return nodes

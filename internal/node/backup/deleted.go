@@ -65,7 +65,7 @@ func (b *Server) putBackDeleted(ctx context.Context, p cellops.Parcel, terms cel
 		return command.Refuse(http.StatusBadRequest, err)
 	}
 	if p.Fence != "" {
-		if err := cellmove.PutSign(ctx, b.kernel.Engine.FleetStore()); err != nil {
+		if err := cellmove.PutSign(ctx, b.kernel.Engine.FleetStore(), p.Cell); err != nil {
 			return err
 		}
 	}

@@ -59,7 +59,7 @@ func (m *Mover) mount(mux *http.ServeMux) {
 // Do carries out an order in one transaction.
 func (m *Mover) Do(ctx context.Context, call cellmove.Call) (cellmove.State, error) {
 	if call.Step == cellmove.Freeze {
-		if err := m.putSign(ctx); err != nil {
+		if err := m.putSign(ctx, call.Cell); err != nil {
 			return cellmove.State{}, err
 		}
 	}
@@ -86,8 +86,8 @@ func (m *Mover) Do(ctx context.Context, call cellmove.Call) (cellmove.State, err
 	return state, command.ForOperator(refusal, err, false)
 }
 
-func (m *Mover) putSign(ctx context.Context) error {
-	return command.ForOperator(nil, cellmove.PutSign(ctx, m.kernel.Engine.FleetStore()), false)
+func (m *Mover) putSign(ctx context.Context, cell string) error {
+	return command.ForOperator(nil, cellmove.PutSign(ctx, m.kernel.Engine.FleetStore(), cell), false)
 }
 
 // stateOf has the size that the cell had before the call.
@@ -164,7 +164,7 @@ func (m *Mover) frozenFence(ctx context.Context, file io.ReaderAt, size int64, m
 func (m *Mover) Take(ctx context.Context, d cellmove.Delivery, body io.Reader) error {
 	file, err := m.receive(ctx, d, body)
 	if err == nil {
-		err = m.putSign(ctx)
+		err = m.putSign(ctx, d.Cell)
 	}
 	if err != nil {
 		return err

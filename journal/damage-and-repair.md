@@ -131,6 +131,12 @@ The repair carries that hold's token, and begins again if the range has moved. E
 It reads every cell twice, since the letters that are left are still named afterwards. Those are the ones of a sender that is deleted or damaged too, or whose history no longer has them.
 A damaged sender's letters could be found in its own last whole state. They would have to be queued in the very commit that overwrites it, with its recipient still closed, and that is what is left of K1.10.
 
+A second reader (a model) looked for a smaller fix, and built none. To repair senders first fails when two damaged cells write to each other. A second round of queueing, after the overwriting, needs the hold to last until then:
+otherwise a newer letter goes first, and the lost one is skipped as a repeat. But an overwritten cell is no longer listed, so an interruption would lose its setback. That takes a saved plan, as a restore has.
+
+That reader also compared `TestARepairDeliversLostLettersAgainAndNamesExtraOnes` with the test that it replaced. It has the same faults and commands, and asks for the letter itself where the old one asked for its name.
+`TestTheLettersThatARepairHasCostAreNamed` still checks that a missing letter is named.
+
 ## What was planned and not done
 
 **Refusing `cell delete` and `cell import --replace` on a damaged cell.** The manual of 0.5.0 tells operators to use them, and they now give nothing up: the old packs stay until they are put back, are repaired or have expired. So they still work.

@@ -59,9 +59,21 @@ The file goes as it is, and not as an export, which drops keys and mail records 
 | `fleet repair` | The cell keeps the fence of its last whole state. A fence that was only in the lost bytes is lost, as any write is. |
 | a purge | It is refused, since it would lift the fence. `--forget` does that on purpose. |
 | stored samples | The old place's purge removes them. A refused request is no sample, and a rehearsal's copy ignores a fence. |
-| a rollback to a program of 0.5.0 | The cell answers 503. Such a node takes the format for damage, and would let an import overwrite it. So a fleet that has had a fence has a sign in its store, and the leader then refuses it imports and backups' restores. |
+| a rollback to a program of 0.5.0 | The cell answers 503. Such a node takes the format for damage, and would let an operator overwrite it. So each cell has a sign in its fleet's store from before its first fence. |
 
-A purge or a restore of a fenced cell by a program of 0.5.0 still lifts the fence (MOVE1). To refuse those for the whole fleet would take away the remedy that a rollback is usually followed by.
+## What a program of 0.5.0 is refused (MOVE1)
+
+At first there was one sign for the fleet, and only imports were refused. A purge or a restore still lifted a fence. A tester (a model) found that a plain `cell delete` was not refused either, and that such a node knows nothing of a cell's arrival.
+
+| option | why not |
+| --- | --- |
+| Refuse those for the whole fleet | It takes away the remedy that a rollback is usually followed by, and every other cell's erasure. |
+| Refuse the rollback | A program's protocol is known only once it runs, and a rollback must not wait. |
+| Ask the holder whether the cell can be opened | It cannot tell a fence from damage, and an arrived cell opens. |
+| **A sign for each cell, under its digest** | Chosen. It costs one small object a move, and one listing for each restore. |
+
+The leader asks once it has chosen the holder, so no rollback comes in between. A restore leaves signed cells out of each order to an older node, and counts them as failed. That covers a restore which began before the rollback.
+A sign is never deleted: its deletion could land after the cell's next freeze. So a cell that has come back is refused too, until a newer program runs. Imports of many cells are still refused for the whole fleet.
 
 ## Tests
 

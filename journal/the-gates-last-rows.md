@@ -34,6 +34,9 @@ No other process can come to have it, and the new release cannot run in the hold
 Any rule gives both one answer. If a fresh sample does not repeat, no call of the route ever will, and to hold would be to hold every release. So it is named.
 An older sample may only have a token that has expired, and the next call mends that. So it holds. Go's clock could be set back only by [patching its runtime](stored-samples.md#options).
 
+A second reader (a model) agreed for sessions, and not for tokens. The proof shows that no rule is right for every app. But "no call of the route ever will" fails for a token that lasts under 30 s: such a sample repeats if the clock is set back.
+That can be done, as it is in Node.js, and a prototype did it for Go. It is costly and not impossible, so that half of GATE35 is a known issue again. The two proofs below hold.
+
 **A crash that takes time.** For any length of rehearsal, some program exits a second later, and does until then just what a sound one does. The canary, the minute on trial and a rollback bound what that costs.
 For the same reason, a verdict can say only what a node was rehearsing as it died. A timer, or a goroutine of an earlier trial, leaves the same trace as that route would. A route is named as the cause only once a second node has died with it alone.
 

@@ -94,7 +94,7 @@ func TestARepairDeliversLostLettersAgainAndNamesExtraOnes(t *testing.T) {
 	wantFailure(t, l, key, "fleet", "letters", notes)
 	for _, command := range [][]string{{"fleet", "repair", notes, "--yes"}, {"fleet", "letters", notes, "bob"}, {"fleet", "letters", notes}} {
 		said := l.Run(command...)
-		if strings.Count(said, " letter ") != 1 || !strings.Contains(said, "extra: 1 letter") || !strings.Contains(said, `to "carol"`) {
+		if strings.Count(said, " letter ") != 1 || strings.Contains(said, "missing: ") || !strings.Contains(said, "extra: 1 letter") || !strings.Contains(said, `to "carol"`) {
 			t.Errorf("%v says %s", command, said)
 		}
 		logf(t, "%v says %s", command, said)

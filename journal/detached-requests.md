@@ -29,8 +29,8 @@ The node sends a sign of life every 2 s, so a paused node ends the answer after 
 - **A 4xx is no evidence.** Each new release answers 404 to the MCP sessions that the old one had, and would be blamed for it. A 5xx or a crash counts, among the tasks.
 - **Detaching a route is a difference.** Its samples cannot run on the new release. Skipping them would let any release leave the comparison unseen.
 - **A request that deletes its own cell** gets the grace. Ended at once, as other tasks are, it could never answer.
-- **A handler that streams** fails if its body has not ended a second after it returned. The earlier entry rejected that for the sake of downloads that are passed on, so a body from `fetch` is exempt unless it has events. The second is counted in ticks, so a pause of the process does not use it up.
-  Those who have slow streams of their own gain an error in place of a held cell.
+- **A handler that streams** fails only if it answers with events, and has then been idle in ten ticks of 100 ms. At first any body failed after a second, but for a download from `fetch`. That broke what 0.5.0 documents, such as a download
+  through a `CompressionStream` or a long report, which gained nothing, and a starved host could use the ticks up. Events that all come at the end are of no use, so there the error and its remedy are a gain. Other bodies end with their client, or at `limits.handler`.
 
 ## Seen working
 

@@ -35,6 +35,11 @@ A leg has no timer, so 0.5.0 answers its reports with 410 and the step runs agai
 Two things remain. If an app's timer is then the cell's first, the run goes on only once the cell wakes or a timer is written. And 0.5.0 drops tables that it does not know from exports and backups.
 Keeping journals as rows of the timers' table would have mended that, but the hastening would then have fed them to `App.OnTimer`.
 
+So the controller refuses those copies. The record notes that a release with runs has been started. From then on, a node of 0.5.0 is first asked whether the cell, or any cell of the range, has the runs' table.
+Refusing by the note alone would end the backups of a fleet whose first release with runs never got past the gate. Asking without the note would have every backup under 0.5.0 open every cell.
+Naming the tables as an app's would have 0.5.0 copy them, but also into seeds, unscrubbed, and into imports, where nothing would hold them. A restore under 0.5.0 is not refused, since it is the way back
+from a bad release. Its runs are then not held, and repeat their later steps with the same keys once a newer release comes.
+
 ## Finding the cells that have runs
 
 The header has no bit left, and a new field in commits would be refused by 0.5.0. But a cell with runs always has a wake time. So the rehearsal opens only cells that have one, and only if the old app has runs.
@@ -44,7 +49,18 @@ A held or stuck run therefore costs a write each ten minutes. One that waits cos
 ## After a crash
 
 A task is given up after 5 to 10 s of silence, since its node may only have handed its cell over. A node that recovers one whose process is known to have exited now gives its legs up at once.
-Other heirs, and a node that was only cut off, still wait for the silence.
+That left out the other heirs, a node that was only cut off, and an old node that is killed in its grace. So the controller's questions now name the nodes that have died or been given up in the last 30 s, to nodes whose app has runs.
+Answering `Report.TaskNodes` instead would have taken two more rounds of reports. A wrong word only repeats a step, since a run hears just one leg.
+
+## A chat from the manual alone
+
+A tester (a model) first wrapped the model's stream in a step, left the loop to `streamText`, and wrote that loop's chunks from outside. The first turn streamed. Later chunks queued behind the tools' calls, so the question to the person
+arrived only after it had been answered. A replay skips writes by their place among the calls, which timing decides there. The manual now has the form that works: one turn in each step.
+
+Reading the code then showed that "inside a step" meant "while a step runs". So a call from a parallel branch failed as nested if it came late, and would succeed in a replay. An `AsyncLocalStorage` now tells the two apart.
+A callback that has lost its context still counts as inside, since it would otherwise wait for the step that waits for it.
+
+The stock client cannot drop chunks. Hiding `restart` from it would show the lost step's words twice, so its error is kept, and `resumeStream()` reads the answer afresh.
 
 ## Figures
 

@@ -30,7 +30,7 @@ func TestAStuckCellsAskersGiveWayToOtherCells(t *testing.T) {
 		time.Sleep(600 * time.Millisecond)
 		w.ExpectAtOnce(w.Script("other", read), "200 0.")
 		last := len(askers) - 1
-		w.ExpectFrom(askers[last], "refused: the node is overloaded: too many handlers are waiting for the answers of one cell")
+		w.ExpectFrom(askers[last], "refused: the node is overloaded: too many handlers are waiting for answers to their questions")
 		for _, done := range askers[:last] {
 			w.ExpectFrom(done, "200 1.")
 		}
@@ -50,6 +50,45 @@ func TestABusyCellsAskersAreAllServed(t *testing.T) {
 		}
 		time.Sleep(time.Second) // The gate's watcher ends a tick after its last waiter.
 	}, fewPlaces)
+}
+
+func TestAFloodOfAskersLeavesPlacesToOtherCells(t *testing.T) {
+	for name, c := range map[string]struct {
+		asked int
+		takes string
+	}{"one cell that keeps answering": {1, "110ms"}, "many cells that are stuck": {50, "5s"}} {
+		t.Run(name, func(t *testing.T) {
+			InWorld(t, player(), func(t *testing.T, w *World) {
+				for i := range c.asked {
+					w.Expect(w.Script(fmt.Sprint("org", i), add), "200")
+				}
+				var askers []<-chan *link.Response
+				others := make(chan string, 60)
+				for i := range 1600 { // For 8 s, of which the last 3 are judged.
+					askers = append(askers, w.Attempt(w.Script(CellName(i), fmt.Sprint("ask org", i%c.asked, " sleep ", c.takes))))
+					if time.Sleep(5 * time.Millisecond); i >= 1000 && i%10 == 0 {
+						began, done := time.Now(), w.Attempt(w.Script(fmt.Sprint("other", i), read))
+						go func() {
+							got := Describe(<-done)
+							if time.Since(began) > 250*time.Millisecond {
+								got += fmt.Sprint(" after ", time.Since(began))
+							}
+							others <- got
+						}()
+					}
+				}
+				for range cap(others) {
+					if got := <-others; got != "200 0." {
+						t.Errorf("a cell that asks nothing got %s", got)
+					}
+				}
+				for _, done := range askers {
+					<-done
+				}
+				time.Sleep(time.Minute) // The last questions' OnAsk may still be asleep.
+			}, fewPlaces)
+		})
+	}
 }
 
 func TestAskersWithAShortDeadlineGoOnThoughTheyFillTheNode(t *testing.T) {

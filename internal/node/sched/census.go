@@ -46,7 +46,6 @@ func newCensus(now time.Time, waiting []waitingOccupant, answered map[string]tim
 			askers[w.Cell] = append(askers[w.Cell], w)
 		}
 	}
-	earlier := func(a, b waitingOccupant) int { return a.Since.Compare(b.Since) }
 	for cell, all := range askers {
 		// Safeguard: a cell that keeps answering is only busy.
 		if now.Sub(answered[cell]) < slowAfter {
@@ -57,6 +56,22 @@ func newCensus(now time.Time, waiting []waitingOccupant, answered map[string]tim
 			c.excess = append(c.excess, all[share:]...)
 		}
 	}
-	slices.SortFunc(c.excess, func(a, b waitingOccupant) int { return earlier(b, a) })
+	slices.SortFunc(c.excess, later)
 	return c
+}
+
+func earlier(a, b waitingOccupant) int { return a.Since.Compare(b.Since) }
+func later(a, b waitingOccupant) int   { return earlier(b, a) }
+
+// boundAskers adds to the excess, until only so many of the askers that have waited for jammedWait are left, whomever they ask.
+func (c *census) boundAskers(waiting []waitingOccupant, share int) {
+	known := map[Occupant]bool{}
+	for _, w := range c.excess {
+		known[w.Occupant] = true
+	}
+	rest := slices.DeleteFunc(slices.Clone(waiting), func(w waitingOccupant) bool {
+		return w.Range != nil || known[w.Occupant] || c.taken.Sub(w.Since) < jammedWait
+	})
+	slices.SortFunc(rest, later)
+	c.excess = append(c.excess, rest[:max(len(rest)-share, 0)]...)
 }

@@ -16,10 +16,11 @@
 //
 // A job keeps its place while it waits, so no one cause of waiting may have all the places:
 //
-//	a cell's reads and App.Admit   have no more places than are free
-//	a cell's reads that compute    have half of the cores, until one of them has ended in time
+//	a cell's reads and App.Admit   have no more places than are free, and only two of the last eighth
+//	a cell's reads that compute    have half of the cores, until one of them has ended in time. They then leave a quarter to other cells.
 //	a range that waits for data    leaves the last eighth. Its further jobs wait aside, and hold up nobody.
 //	a slow cell's askers           are refused, the latest first, when the gate is full, other jobs want in, and the cell has stopped answering
+//	all askers together            keep half of the places in the same way, once a full gate has had to refuse a job
 //
 // Work that such askers wait for is [Awaited], and needs none of their places.
 //

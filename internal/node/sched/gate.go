@@ -124,6 +124,7 @@ func (g *Gate) arrive(now time.Time) error {
 		return nil
 	case len(g.lobby) > 0 && now.Sub(g.lobby[0]) > g.patience():
 		g.flood.noteRefusal(now)
+		g.noteRefusal(now)
 		return ErrNoCapacity
 	}
 	g.lobby = append(g.lobby, now)
@@ -230,6 +231,9 @@ func (g *Gate) giveUp(w *waiter, tenure context.Context) error {
 	}
 	stillWaited := g.line.remove(w)
 	if stillWaited {
+		if time.Since(w.arrived) >= maxGateWait { // Otherwise its caller has left.
+			g.noteRefusal(time.Now())
+		}
 		return ErrNoCapacity
 	}
 	return nil

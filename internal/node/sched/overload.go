@@ -38,7 +38,7 @@ var (
 	ErrOverloaded = errors.New("the node is overloaded")
 	ErrNoMemory   = fmt.Errorf("%w: too many requests are in progress", ErrOverloaded)
 	errNoSlot     = fmt.Errorf("%w: too many requests are moving large values", ErrOverloaded)
-	errEvicted    = fmt.Errorf("%w: too many handlers are waiting for the answers of one cell", ErrOverloaded)
+	errEvicted    = fmt.Errorf("%w: too many handlers are waiting for answers to their questions", ErrOverloaded)
 	ErrNoCapacity = fmt.Errorf("%w: requests are waiting for the processor", ErrOverloaded)
 	ErrCellBusy   = errors.New("the cell has too many requests waiting")
 	ErrExpired    = errors.New("the request waited too long for its cell")

@@ -1,32 +1,71 @@
 package sched
 
 import (
+	"hash/maphash"
 	"runtime/metrics"
 	"sync/atomic"
+	"time"
 )
 
-// quietLooks is how often in a row reads must be seen not to compute. A collection stops even one that spins, but only for a moment.
-const quietLooks = 3
+const (
+	// quietLooks is how often in a row reads must be seen not to compute. A collection stops even one that spins, but only for a moment.
+	quietLooks = 3
+	// companyLasts is how long a node counts as shared after requests for different cells.
+	companyLasts = 10 * time.Second
+)
 
-// probation keeps a cell's reads to half of the cores until one of them has ended in time, or they are seen to wait and not to compute.
-// Go cannot stop a read that spins, so the only time to deny it a core is before it begins. It begins anew when the cell has been idle.
-type probation struct {
-	over atomic.Bool
-	// Only the read that has the cell's door uses these. begun counts reads that ran out of time too, since they may still run.
-	begun, quiet int
+// company tells whether a node serves more than one cell.
+type company struct {
+	lastCell atomic.Uint64
+	// changed is when a request was last for another cell than the one before, since companyEpoch. Zero is never.
+	changed atomic.Int64
 }
 
-// allows reports whether another read may begin, on a node of so many cores. computing counts the other goroutines that have or want one.
-func (p *probation) allows(cores int, computing func() int) bool {
-	share := max(cores/2, 2) // One slow read keeps no other waiting.
-	if share >= cores || p.begun < share || p.over.Load() {
+var companySeed, companyEpoch = maphash.MakeSeed(), time.Now()
+
+func (c *company) noteRequest(cell string, now time.Time) {
+	if hash := maphash.String(companySeed, cell); c.lastCell.Load() != hash && c.lastCell.Swap(hash) != 0 {
+		c.changed.Store(int64(now.Sub(companyEpoch)))
+	}
+}
+
+func (c *company) isShared(now time.Time) bool {
+	changed := time.Duration(c.changed.Load())
+	return changed != 0 && now.Sub(companyEpoch)-changed < companyLasts
+}
+
+// probation bounds the cores on which a cell's reads compute. Go cannot stop a read that spins, so the only time to deny it a core is before it begins.
+// It begins anew when the cell has been idle.
+type probation struct {
+	// over says that a read has ended in time. lost counts those that ran out of time, and may still run.
+	over atomic.Bool
+	lost atomic.Int64
+	// Only the read that has the cell's door uses this.
+	quiet int
+}
+
+// share is how many of a node's cores the reads may have: half until one has ended in time, and then all but a quarter if other cells need some.
+func (p *probation) share(cores int, shared bool) int {
+	const least = 2 // One slow read keeps no other waiting.
+	switch {
+	case !p.over.Load():
+		return max(cores/2, least)
+	// Safeguard: a cell's reads leave cores to other cells.
+	case shared:
+		return max(cores-max(cores/4, 1), least)
+	}
+	return cores
+}
+
+// allows reports whether another read may begin beside those that are running. Past the share, they must be seen to wait and not to compute.
+// computing counts the other goroutines that have or want a core.
+func (p *probation) allows(running, cores int, shared bool, computing func() int) bool {
+	share := p.share(cores, shared)
+	if share >= cores || running+int(p.lost.Load()) < share {
 		return true
 	}
 	if p.quiet++; computing() >= share {
 		p.quiet = 0
-	}
-	if p.quiet >= quietLooks {
-		p.over.Store(true)
 	}
 	return p.quiet >= quietLooks
 }

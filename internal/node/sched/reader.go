@@ -46,6 +46,9 @@ func (s *Scheduler) EnterReader(ctx context.Context, class Class, cell string, b
 		}
 	}
 	r := &Reader{scheduler: s, class: class, ticket: t, since: time.Now(), doorway: t.doorway()}
+	if class == Request {
+		s.company.noteRequest(cell, r.since)
+	}
 	if err := r.doorway.enter(ctx); err != nil {
 		r.leaveQueues()
 		return nil, err
@@ -97,7 +100,6 @@ func (r *Reader) PassGate(ctx, tenure context.Context, arrived time.Time) error 
 		return err
 	}
 	r.passed = true
-	d.probation.begun++
 	d.running.Add(1)
 	<-d.door
 	return nil
@@ -108,7 +110,7 @@ func (r *Reader) PassGate(ctx, tenure context.Context, arrived time.Time) error 
 func (r *Reader) awaitCore(ctx context.Context) error {
 	gate := r.scheduler.GateOf(r.class)
 	return r.doorway.await(ctx, r.since, func(running int) bool {
-		if OwnsProcess.Load() && !r.doorway.probation.allows(gate.cores(), otherBusyGoroutines) {
+		if OwnsProcess.Load() && !r.doorway.probation.allows(running, gate.cores(), r.scheduler.company.isShared(time.Now()), otherBusyGoroutines) {
 			return false
 		}
 		return (running < gate.cores() || gate.runnableGoroutines() < runtime.GOMAXPROCS(0)) && gate.allowsCell(running)
@@ -156,7 +158,9 @@ func (r *Reader) NoteOutOfTime() { r.outOfTime = true }
 // Leave ends the read. The caller leaves the gate itself.
 func (r *Reader) Leave() {
 	if d := r.doorway; r.passed {
-		if !r.outOfTime {
+		if r.outOfTime {
+			d.probation.lost.Add(1)
+		} else {
 			d.probation.over.Store(true)
 		}
 		d.end()

@@ -46,6 +46,7 @@ type Scheduler struct {
 	// heavy takes the place of others for EnterHeavy, which must not wait for its cell's timers or mail.
 	heavy   *queues
 	backlog backlog
+	company company
 }
 
 // New returns the scheduler of a node with these limits.

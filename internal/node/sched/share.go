@@ -12,12 +12,17 @@ import (
 // censusLife is how long a census is used.
 const censusLife = 2 * gateTick
 
+// A gate is jammed for jamLasts after it has refused a job for want of a place. Askers then give way once they have waited for jammedWait.
+const jamLasts, jammedWait = time.Second, floodWait
+
 // shares is the part of a gate's state that those rules need. The gate's mu guards it.
 type shares struct {
 	// occupants maps each that the gate watches to whether it has been evicted, and evicted counts those.
 	occupants map[Occupant]bool
 	evicted   int
 	census    census
+	// jammed is when the gate last refused a job while every place was taken.
+	jammed time.Time
 	// answered has when each cell last answered a question. Times that no census needs were last removed at swept.
 	answered map[string]time.Time
 	swept    time.Time
@@ -74,8 +79,21 @@ func (g *Gate) recentCensus() *census {
 		}
 		// A slow cell must be known before the line is long enough for requests to be refused.
 		g.census = newCensus(now, waiting, g.answered, g.leastShare(), g.patience()*3/4)
+		// Safeguard: all askers together leave places to a jammed gate.
+		if g.isJammed(now) {
+			g.census.boundAskers(waiting, g.most/2)
+		}
 	}
 	return &g.census
+}
+
+func (g *Gate) isJammed(now time.Time) bool { return now.Sub(g.jammed) < jamLasts }
+
+// noteRefusal needs mu.
+func (g *Gate) noteRefusal(now time.Time) {
+	if g.inside >= g.most {
+		g.jammed = now
+	}
 }
 
 // allowsCell reports whether a cell that has so many places may have another. Its share is what is free, or can be freed.
@@ -85,9 +103,13 @@ func (g *Gate) allowsCell(held int) bool {
 	}
 	g.mu.Lock()
 	defer g.mu.Unlock()
+	fits := func(free int) bool {
+		// Safeguard: the last places are for cells that have hardly any.
+		return held < free && (held < 2 || free > g.most/8)
+	}
 	free := g.most - g.inside
 	// Safeguard: a cell's share of the places shrinks as they fill.
-	return held < free || held < free+len(g.recentCensus().excess)
+	return fits(free) || fits(free+len(g.recentCensus().excess))
 }
 
 // unclaimed counts the places that no job has or is in line for. It needs mu.
@@ -134,6 +156,9 @@ func (g *Gate) evictAskers() {
 			g.occupants[o.Occupant] = true
 			g.evicted++
 			o.Evict(errEvicted)
+			if g.isJammed(c.taken) {
+				g.jammed = c.taken
+			}
 		}
 	}
 }

@@ -86,6 +86,22 @@ func TestAFewStuckCellsLeavePlacesToOtherCells(t *testing.T) {
 	expectPlacesBesideStuckCells(t, "/hold", 4)
 }
 
+func TestADozenStuckCellsLeavePlacesToOtherCells(t *testing.T) {
+	InWorld(t, App{}, func(t *testing.T, w *World) {
+		hold := NewHoldUp(t)
+		restart(w, stuckCells(hold, 1))
+		var stuck []<-chan *link.Response
+		for i := range 12 {
+			w.Expect(w.Request(CellName(i), "/"), "200")
+			count := max((w.Kernel.Scheduler.Gate.Most()-int(hold.Entered.Load()))/2, 4)
+			stuck = append(stuck, sendApart(w, min(count, w.Kernel.Scheduler.Gate.Most()/4), func(int) *link.Request { return w.Request(CellName(i), "/hold") })...)
+		}
+		w.ExpectAtOnce(w.Request("other", "/"), "200")
+		hold.Release()
+		expectAll(w, stuck, "200")
+	}, memoryOf(512))
+}
+
 func TestCellsThatAreStuckInAdmitLeavePlacesToOtherCells(t *testing.T) {
 	expectPlacesBesideStuckCells(t, "/admit", 8)
 }

@@ -84,6 +84,7 @@ func (t Turn) Leave() {
 func (s *Scheduler) Enter(ctx context.Context, class Class, cell string, bytes int64) (Turn, error) {
 	// Safeguard: a request waits behind only one job of another class.
 	if class == Request {
+		s.company.noteRequest(cell, time.Now())
 		return s.enterRequest(ctx, s.cells, cell, bytes)
 	}
 	arrived := time.Now()

@@ -29,6 +29,20 @@ In both the machine had no idle time left. The store then answered the leader la
 - **What was left was the pulse.** Each holder greets its successor four times a second, and both then parse `/proc/stat`. That was a quarter of the holders' time and two fifths of the successors'.
   So a busy host was asked how busy it was 8,000 times a second. The pulse now slows to 2 s while hosts stay busy. That has not run on one machine.
 
+### Two answers that made more work
+
+Both were reproduced in the simulation, in `busyhosts_test.go`, and each test fails without its rule. Neither has run on 1,000 processes again.
+
+**Hundreds of successors were given up as silent, and started again.** A host counted as short of cores only while a *start* waited for one. These had reported, so 2.5 s of silence ended each, and with it its copy and its rehearsal.
+A planned successor on a host that is 85% busy now has 30 s. That ends as soon as its holder is lost or ranges have been ordered to it, so a failover waits for nothing: its test allows 0.5 s.
+Eight successors that stand still for 12 s, three times, are now started once. The cost is that one which really hangs on a busy host holds its rollout for 30 s.
+
+Counting every busy host as short was not built: it would also narrow the allowance for starts in each rollout. The supervisor's measure of waits covers only a node's first minute, and a silent supervisor tells nothing.
+
+**The leader stepped down for a standby that had nothing to do, twice.** An idle process is prompt on the busiest machine, since the kernel favours whoever has just woken. Both controllers now measure their processors during the sounding.
+The leader stays if its own work takes over half of its cores, or if both machines are busy. Either would follow the lead to the standby. So a leader on a bad network stays too while one of those holds.
+A standby of 0.5.0 tells nothing, and counts as idle. A longer time between two steps down would not have helped, since each controller counts its own.
+
 ## On 37 machines
 
 This is `quillwell` with `--nodes 1000 --limits '{memory: 256MiB, cores: 2}' --previews 0`, at 56a18cb5 with those three changes. It took 33 core-hours.

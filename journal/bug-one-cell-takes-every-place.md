@@ -64,3 +64,27 @@ The next read was looking for room every millisecond, so that pause now grows to
 
 **Cost.** Four reads of a second each that come together to an idle cell, on four cores, take two seconds. **What is left:** a cell whose other reads keep ending has earned every core, and can then spin on them. So can any cell on a node of two cores.
 `TestReadsThatMayAllSpinGetHalfOfTheCores` tests the rule.
+
+## The three holes that were left
+
+| hole | rule | test |
+| --- | --- | --- |
+| A cell whose reads keep ending had earned every core, and could spin on them. | While the node has had a request for another cell within 10 s, a cell's reads that compute leave a quarter of the cores, and at least one. Reads that were seen to wait no longer earn anything. | `TestReadsThatSpinAmongReadsThatEndLeaveCoresToOtherCells` |
+| Shares halved, so a dozen stuck cells filled a gate. | The last eighth of the places is for cells that have fewer than two. By default it now takes about 64 further stuck cells. A stuck write has one place anyway. | `TestADozenStuckCellsLeavePlacesToOtherCells` |
+| The askers of a cell that keeps answering, or of many stuck cells, filled a gate. | Once a full gate has refused a job, it is *jammed*. Askers that have waited 50 ms then keep half of the places, whomever they ask, and the latest give way. The jam ends a second after the last has. | `TestAFloodOfAskersLeavesPlacesToOtherCells` |
+
+Each test fails with its mutant. In the last, 200 askers a second meet 64 places, and from the sixth second every request of a cell that asks nothing is served within 250 ms of virtual time.
+With 100 ms in place of 50, such requests still waited up to 650 ms: places were freed too slowly to work off the backlog.
+
+| other option | why not |
+| --- | --- |
+| Hold reads back once some have run for much longer than the cell's others. | A burst of reads that spin is inside before the first is overdue. |
+| Leave a quarter always. | A lone cell would lose that much for nobody's gain. |
+| Undo a busy cell's askers as soon as the line is long. | That was the first fix's mistake. The jam begins only once requests fail anyway. |
+
+**Cost.** Each request hashes its cell's name once more, and a write reads the clock. That has not been timed. Others still suffer for the second or two before a jam. In one, an asker of a sound cell can be undone too.
+
+**Two cores cannot be shared in this way.** Take a cell with one read that has computed for a second, and a second read that arrives. If that waits, one slow read holds up the cell's others, which snapshots are there to prevent.
+If it begins, both may spin, and Go cannot stop them. We keep the first promise, so a cell's reads can always have two cores, as its writes can.
+
+**What is left.** Askers with a deadline of up to 2 s are still never undone, so a steady flood of them can fill a node.

@@ -55,6 +55,8 @@ type Config struct {
 	// Pulse asks a host for its vitals, and Sound calls another controller's method of that name. If Pulse is nil, no host is found slow.
 	Pulse func(ctx context.Context, hostAddr string) (host.Vitals, error)
 	Sound func(ctx context.Context, controllerAddr string, hostAddrs []string) ([]slowhost.Reading, error)
+	// Strain measures this process and its machine, from its call to that of its result. It is needed with Pulse.
+	Strain func() (end func() slowhost.Strain)
 	// CarriedTime asks a host for the cluster's time.
 	CarriedTime func(ctx context.Context, hostAddr string) (clock.Reading, error)
 	// NodeClient returns a new client for a fleet's nodes. It is called only once the fleet is restored.

@@ -20,6 +20,7 @@ var errSlowLeader = errors.New("most hosts answer this controller late, and a st
 func (c *Controller) Sound(ctx context.Context, addrs []string) ([]slowhost.Reading, error) {
 	readings := make([]slowhost.Reading, min(len(addrs), timing.SoundedHosts))
 	var sounding sync.WaitGroup
+	measured := c.config.Strain()
 	for i := range readings {
 		sounding.Go(func() {
 			_, _, err := c.config.timePulse(ctx, addrs[i]) // The first opens the connection.
@@ -32,6 +33,10 @@ func (c *Controller) Sound(ctx context.Context, addrs []string) ([]slowhost.Read
 		})
 	}
 	sounding.Wait()
+	strain := measured()
+	for i := range readings {
+		readings[i].Sender = strain
+	}
 	return readings, nil
 }
 
@@ -62,7 +67,7 @@ func (t *term) yieldTo(standby string) {
 	t.end(errSlowLeader)
 }
 
-// promptStandby returns the name of a controller to which the hosts answer promptly, or none.
+// promptStandby returns the name of a controller to which the hosts answer promptly and which would still be prompt if it led, or none.
 func (t *term) promptStandby() string {
 	var addrs []string
 	hosts, _ := t.hosts.observe(nil)
@@ -76,8 +81,9 @@ func (t *term) promptStandby() string {
 			continue
 		}
 		ctx, cancel := t.timeout(t.ctx, timing.Forsaken)
+		measured := t.config.Strain()
 		readings, err := t.config.Sound(ctx, m.Addr, addrs)
-		if cancel(); err == nil && slowhost.Prompt(readings) {
+		if cancel(); err == nil && slowhost.Prompt(readings) && !measured().Follows(readings) {
 			return m.Name
 		}
 	}

@@ -25,6 +25,10 @@ const (
 	stopping = "stops"
 	// failingDisk shows only in its vitals.
 	failingDisk = "eio"
+	// saturated has no idle time left. That shows only in what it measures, so a test adds the waits.
+	saturated = "saturated"
+	// overworked is a controller whose own work takes its cores.
+	overworked = "overworked"
 )
 
 // ailments has how each machine is slow that ever was. The simulation's mu guards it.
@@ -48,11 +52,23 @@ func (c *controlled) withPulses(from *world.Process, config controller.Config) c
 		h := c.host(addr)
 		return world.Call(ctx, world.Message{From: from, To: h.Process, Verb: "pulse"}, func(context.Context) (host.Vitals, error) {
 			vitals := host.Vitals{Uptime: h.Now(), Cores: 8}
-			if how, _ := c.ailmentOf(h.Name); how == failingDisk {
+			switch how, _ := c.ailmentOf(h.Name); how {
+			case failingDisk:
 				vitals.DiskError = "input/output error"
+			case saturated:
+				vitals.Sampled, vitals.Own = vitals.Uptime, 8*vitals.Uptime
 			}
 			return vitals, nil
 		})
+	}
+	config.Strain = func() func() slowhost.Strain {
+		return func() (strain slowhost.Strain) {
+			how, _ := c.ailmentOf(from.Host)
+			if strain.Busy = how == saturated; how == overworked {
+				strain.Own = 1
+			}
+			return strain
+		}
 	}
 	config.Sound = func(ctx context.Context, addr string, hosts []string) ([]slowhost.Reading, error) {
 		var other *controllerProcess

@@ -97,6 +97,7 @@ func (r Controller) serve(p *process, listener net.Listener, witness *bucket.Wit
 		CarriedTime: func(ctx context.Context, addr string) (clock.Reading, error) {
 			return host.CarriedTime(ctx, peers, addr)
 		},
+		Strain: measureStrain,
 		Sound: func(ctx context.Context, addr string, hostAddrs []string) ([]slowhost.Reading, error) {
 			return rpc.Call[[]slowhost.Reading](ctx, peers, addr, controller.SoundPath, hostAddrs)
 		},

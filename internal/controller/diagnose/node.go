@@ -146,6 +146,9 @@ func (d *Fleet) emptySymptom(n *Node) Symptom {
 	switch {
 	case n.Retiring != 0:
 		return Symptom{"it hangs while stopping", blame.Blameless, d.Since(n.Retiring), d.graceLeft(n) + timing.Exit + d.Trips(timing.OrderTrips), 0}
+	// Safeguard: no successor is thrown away for its silence on a busy host.
+	case d.waitsForCore(n):
+		return Symptom{silent, blame.Blameless, d.fair(n.silentFor(d)), timing.BusySilence, 0}
 	// Its supervisor waits for a core too, and another start would make that worse.
 	// Safeguard: no start is thrown away for the silence of a host that is short of cores.
 	case n.On.Allowance.Short && (n.Report == nil && n.On.State == Silent || n.Report != nil && !n.Answers):
@@ -192,6 +195,20 @@ func (d *Fleet) emptySymptom(n *Node) Symptom {
 		}
 	}
 	return Symptom{}
+}
+
+// waitsForCore reports whether a silent successor is more likely late than lost, and nobody's requests wait for it. Another would have to do all its work again.
+func (d *Fleet) waitsForCore(n *Node) bool {
+	isSilent := n.Report == nil && n.On.State == Silent || n.Report != nil && !n.Answers
+	if !isSilent || !n.Planned || n.Moved() || n.On.Busy < timing.Overloaded {
+		return false
+	}
+	source := d.Node(n.For)
+	if source == nil || !source.Holds() {
+		return true
+	}
+	state, _ := d.state(source)
+	return state != Lost
 }
 
 // silentFor is how long the node has not answered, or its host if it never has.

@@ -1,5 +1,7 @@
 package slowhost
 
+import "slices"
+
 // This file is for a leader to which most hosts answer late. The fault is then likelier to be its own.
 
 func (r *Reading) late() bool {
@@ -42,4 +44,18 @@ func (j Judge) BlamesLeader() bool { return j.mostAmiss.persists() }
 func Prompt(readings []Reading) bool {
 	late, heard := among(readings, (*Reading).amiss)
 	return 2*heard > len(readings) && manyParts*late <= heard
+}
+
+// Strain is what a controller's processors have done in some time. The zero Strain is none, or one that is not known.
+type Strain struct {
+	// Own is the share of its cores that the process has used. Busy says that its machine had hardly any time to spare.
+	Own  float64
+	Busy bool
+}
+
+// Follows reports whether what strains a leader would strain the standby that took some readings too, once that led.
+// A process that has nothing to do is prompt on the busiest machine.
+func (leader Strain) Follows(standby []Reading) bool {
+	// Safeguard: no stepping down for a standby that only has less to do.
+	return 2*leader.Own > 1 || leader.Busy && slices.ContainsFunc(standby, func(r Reading) bool { return r.Sender.Busy })
 }

@@ -24,6 +24,8 @@ type Reading struct {
 	Least, Worst time.Duration
 	// Overslept is the most by which a pulse left late. That is the fault of whoever sent it.
 	Overslept time.Duration
+	// Sender is what the processors did of a standby that took the reading.
+	Sender Strain
 	// Vitals cover the time since the round before.
 	Vitals host.Vitals
 	// Quota is as in host.State.

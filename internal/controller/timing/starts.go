@@ -15,6 +15,8 @@ const (
 	Starved, ShortFor           = 500 * ms, 5 * time.Second
 	// StarvedSilence is how long a host that is short of cores keeps its starts without answering.
 	StarvedSilence = Wedged
+	// BusySilence is how long a successor for which no request waits may be silent, on a host that is Overloaded.
+	BusySilence = 30 * time.Second
 	// StartStretch is how many times its readyTimeout a node may take for each start that lacks a core on its host, however little processor time it gets.
 	StartStretch = 10
 	// A host's requests queue while it is Overloaded, and a tenth of them wait for Queued.

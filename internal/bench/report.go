@@ -87,6 +87,9 @@ func (r Result) Print(w io.Writer) {
 		}
 		fmt.Fprintf(w, "  %-48s %12s%s\n", f.Label, grouped(f.Value), unit)
 	}
+	if r.Trace != nil && len(r.Trace.Checks) > 0 {
+		fmt.Fprintf(w, "    trace: %s\n", r.Trace.Rehearsal())
+	}
 	if r.Trace != nil && r.Trace.Steps > 0 {
 		fmt.Fprintf(w, "    trace: %s\n", r.Trace.MeanStep())
 		for _, step := range r.Trace.Slowest {

@@ -24,7 +24,33 @@ func (r *runner) tracePlan() {
 	case r.tracer == nil || r.tracer.Release() != newest.Number:
 		r.tracer = newTracer(o)
 	}
+	rehearsed := r.tracer.Rehearses()
 	r.tracer.Planned(o.Now, phaseOf(o, r.decision), waitOf(o, r.decision))
+	if rehearsed || r.tracer.Rehearses() {
+		r.tracer.Rehearsed(closedChecks(r.decision), trialsOf(o, newest.Number))
+	}
+}
+
+// closedChecks names the closed gates that wait for trials of the release.
+func closedChecks(d plan.Decision) (names []string) {
+	for _, c := range d.Conditions {
+		if !c.Met && (c.Name == plan.RequestsRehearsed || c.Name == plan.ReleasesCompared || c.Name == plan.CellsRehearsed) {
+			names = append(names, c.Name)
+		}
+	}
+	return names
+}
+
+// trialsOf counts the requests that holders say they have rehearsed on a release.
+func trialsOf(o *observe.Fleet, release int) (trials int) {
+	for _, n := range o.Nodes {
+		if found := n.Said().Rehearsal; found != nil && found.Release == release {
+			for _, route := range found.Routes {
+				trials += route.Tried
+			}
+		}
+	}
+	return trials
 }
 
 // newTracer goes on from the trace that an earlier leader saved, if there is one.
@@ -50,9 +76,7 @@ func phaseOf(o *observe.Fleet, d plan.Decision) trace.Phase {
 		progress = *d.Progress
 	}
 	begun := progress.Rollout.Steps > 0 || d.Moved > 0 && o.Predecessor() != 0 // A rollback may only renumber.
-	rehearses := slices.ContainsFunc(d.Conditions, func(c fleet.Condition) bool {
-		return !c.Met && (c.Name == plan.RequestsRehearsed || c.Name == plan.ReleasesCompared || c.Name == plan.CellsRehearsed)
-	})
+	rehearses := len(closedChecks(d)) > 0
 	switch {
 	case o.Record.IsHeldByPause(), o.Record.AwaitsAcceptance(), progress.Verdict(newest) != "":
 		return trace.Paused

@@ -42,6 +42,9 @@ func TestATraceHasEachPhaseOfARollout(t *testing.T) {
 				t.Errorf("%s took %s, want a little over %s", name, took, least)
 			}
 		}
+		if took := partNamed(trace.Checks, "requests_rehearsed").Took; took < 2*time.Second || took > partNamed(trace.Phases, "rehearsal").Took {
+			t.Errorf("the phases are %s, and %s", trace.Phases, trace.Rehearsal())
+		}
 		if mean := partNamed(trace.Parts, "append").Took / time.Duration(trace.Steps); mean < 20*time.Millisecond || mean > 40*time.Millisecond {
 			t.Errorf("the store takes 20 ms, and %s", trace.MeanStep())
 		}

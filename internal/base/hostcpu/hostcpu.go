@@ -2,6 +2,7 @@
 package hostcpu
 
 import (
+	"math"
 	"sync"
 	"time"
 )
@@ -25,6 +26,17 @@ const (
 	Busy
 )
 
+// LoadOf returns the load of a host of whose time a share is taken.
+func LoadOf(used float64) Load {
+	switch {
+	case used > 1-leastIdle:
+		return Busy
+	case used < 1-mostlyIdle:
+		return Idle
+	}
+	return Moderate
+}
+
 // Times are seconds since the host started, added up over the cores on which this process may run.
 type Times struct{ idle, all float64 }
 
@@ -44,11 +56,19 @@ type Meter struct {
 	at   time.Time
 	last Times
 	load Load
+	used float64
 }
 
 // Load returns the host's load between the last two readings. It takes a new one if that is due.
 // It returns Moderate at the first call after a pause, and on a system that does not say.
 func (m *Meter) Load() Load { return m.loadAt(time.Now(), Read) }
+
+// Used returns the share of the host's time that was taken between the last two readings, or zero if that is not known.
+func (m *Meter) Used() float64 {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	return m.used
+}
 
 // Busy reports whether the Load is Busy.
 func (m *Meter) Busy() bool { return m.Load() == Busy }
@@ -64,15 +84,10 @@ func (m *Meter) loadAt(now time.Time, read func() (Times, error)) Load {
 	if err != nil {
 		return Moderate
 	}
-	switch idle, all := next.idle-m.last.idle, next.all-m.last.all; {
-	case span > longestSpan:
-		m.load = Moderate
-	case idle < leastIdle*all:
-		m.load = Busy
-	case idle > mostlyIdle*all:
-		m.load = Idle
-	default:
-		m.load = Moderate
+	m.load, m.used = Moderate, 0
+	if idle, all := next.idle-m.last.idle, next.all-m.last.all; span <= longestSpan && all > 0 {
+		m.used = max(1-idle/all, math.SmallestNonzeroFloat32)
+		m.load = LoadOf(m.used)
 	}
 	m.at, m.last = now, next
 	return m.load

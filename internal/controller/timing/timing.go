@@ -109,6 +109,10 @@ const (
 	LongestRest = 3
 	// Once some holders sample their requests, the others wait SuccessorWait for successors that are still starting, and then share those that are up.
 	SuccessorWait = 500 * ms
+	// Holders that can replay their past wait NearSuccessorWait for those on their own host.
+	NearSuccessorWait = time.Second
+	// Once at most LastHolders have yet to end a rehearsal or comparison that may end early, they are asked without waiting for their next poll.
+	LastHolders = 12
 	// For SamplingEnd after a rehearsal's time is up, the holders that have yet to finish are asked without waiting for their next poll.
 	SamplingEnd = 1500 * ms
 	// Abandoned is how long a dry run outlasts its client's last question.

@@ -50,6 +50,8 @@ type Tracer struct {
 	counted time.Duration
 	phase   Phase
 	wait    Wait
+	// checks names the gates that are closed in the phase Rehearsal.
+	checks []string
 	// parts has those of the step that is being waited for or carried out.
 	parts []fleet.Part
 	// orders counts the step's orders that are under way.
@@ -78,6 +80,14 @@ func (t *Tracer) Planned(now time.Duration, phase Phase, wait Wait) {
 		t.parts = nil
 	}
 }
+
+// Rehearsed follows Planned. It notes which of the rehearsal's gates that plan found closed, and how many requests have been tried.
+func (t *Tracer) Rehearsed(closed []string, trials int) {
+	t.checks, t.trace.Trials = closed, max(t.trace.Trials, trials)
+}
+
+// Rehearses reports whether the last plan found the phase Rehearsal.
+func (t *Tracer) Rehearses() bool { return t.phase == Rehearsal }
 
 // Ordered notes that a node has been told to hand over its cells. Answered must follow.
 func (t *Tracer) Ordered(now time.Duration) {
@@ -124,6 +134,10 @@ func (t *Tracer) count(now time.Duration) {
 	t.counted += took
 	t.trace.Phases = add(t.trace.Phases, fleet.Part{Name: string(t.phase), Took: took})
 	switch {
+	case t.phase == Rehearsal:
+		for _, gate := range t.checks {
+			t.trace.Checks = add(t.trace.Checks, fleet.Part{Name: gate, Took: took})
+		}
 	case t.phase != Steps:
 	case t.orders > 0:
 		t.parts = add(t.parts, fleet.Part{Name: Order, Took: took})
@@ -189,5 +203,6 @@ func add(parts []fleet.Part, more fleet.Part) []fleet.Part {
 // clone copies the lists that a tracer changes. A step does not change once it has been filed.
 func clone(t fleet.Trace) fleet.Trace {
 	t.Phases, t.Parts, t.Slowest = slices.Clone(t.Phases), slices.Clone(t.Parts), slices.Clone(t.Slowest)
+	t.Checks = slices.Clone(t.Checks)
 	return t
 }

@@ -2,11 +2,16 @@ package rehearsal_test
 
 import (
 	"fmt"
+	"net/http"
+	"slices"
+	"syscall"
 	"testing"
+	"time"
 
 	"sluice.dev/sluice/internal/base/bucket"
 	"sluice.dev/sluice/internal/base/hostcpu"
 	. "sluice.dev/sluice/internal/node/nodetest"
+	"sluice.dev/sluice/internal/node/rehearsal"
 	"sluice.dev/sluice/internal/protocol/control"
 )
 
@@ -26,4 +31,31 @@ func BenchmarkASampledRead(b *testing.B) {
 		th.Must("GET", CellName(i%100), fmt.Sprint("/notes?page=", i), "")
 		th.Await(order, func(r *control.Rehearsal) bool { return TallyOf(r, "GET /notes").Tried > i-4 })
 	}
+}
+
+// BenchmarkTrialsInACall is 8 trials of reads, on both nodes, in calls of one and of eight. It reports their processor time.
+func BenchmarkTrialsInACall(b *testing.B) {
+	th := StartTheatre(b, bucket.NewMemory(), Notebook(nil))
+	th.Fill(1)
+	to := th.Start(2, Notebook(nil))
+	read := th.Old.Rehearsal.TrialOfARead(b.Context(), CellName(0), "/notes")
+	for _, size := range []int{1, 8} {
+		b.Run(fmt.Sprint(size), func(b *testing.B) {
+			before := processorTime()
+			for b.Loop() {
+				for range 8 / size {
+					if results := Must(th.Old.Rehearsal.TryOn(b.Context(), to.Identity, slices.Repeat([]rehearsal.Trial{read}, size)...)); results[0].Status != http.StatusOK {
+						b.Fatalf("%+v", results[0])
+					}
+				}
+			}
+			b.ReportMetric(float64((processorTime()-before).Microseconds())/float64(8*b.N), "cpu-µs/trial")
+		})
+	}
+}
+
+func processorTime() time.Duration {
+	var usage syscall.Rusage
+	Check(syscall.Getrusage(syscall.RUSAGE_SELF, &usage))
+	return time.Duration(usage.Utime.Nano() + usage.Stime.Nano())
 }

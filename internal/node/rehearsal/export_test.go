@@ -11,6 +11,7 @@ import (
 	"sluice.dev/sluice/internal/protocol/control"
 	"sluice.dev/sluice/internal/protocol/keyspace"
 	"sluice.dev/sluice/internal/protocol/lease"
+	"sluice.dev/sluice/internal/protocol/link"
 )
 
 const (
@@ -21,7 +22,12 @@ const (
 	SampleOvertime  = sampleOvertime
 )
 
-func (svc *Service) SetHostLoad(load func() hostcpu.Load) { svc.stage.hostLoad = load }
+func (svc *Service) SetHostLoad(load func() hostcpu.Load) {
+	svc.stage.hostLoad = load
+	svc.stage.hostUsed = func() float64 {
+		return map[hostcpu.Load]float64{hostcpu.Idle: 0.2, hostcpu.Moderate: 0.7, hostcpu.Busy: 0.9}[load()]
+	}
+}
 
 // BeginFindings gives the node findings without an order.
 func (svc *Service) BeginFindings() *findings {
@@ -95,4 +101,11 @@ func (svc *Service) StretchPast() {
 		kept.adopt(slice.sampler)
 		p.slices[i] = pastSlice{kept, time.Now().Add(time.Hour)}
 	}
+}
+
+// TrialOfARead returns one that carries its cell.
+func (svc *Service) TrialOfARead(ctx context.Context, cell, path string) trial {
+	image, _, _ := svc.kernel.Glance(ctx, cell)
+	image.Tail = image.Tail.Merged()
+	return trial{Image: image, Route: "GET " + path, Patience: time.Minute, Request: &link.Request{Cell: cell, Method: "GET", URI: "/" + cell + path}}
 }

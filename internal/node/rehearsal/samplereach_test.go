@@ -14,12 +14,17 @@ import (
 )
 
 func TestIdleHostsTryEveryNewCellOnASmallBudget(t *testing.T) {
+	t.Run("unpaced", func(t *testing.T) { tryEveryNewCell(t, 0) })
+	t.Run("paced", func(t *testing.T) { tryEveryNewCell(t, 1) })
+}
+
+func tryEveryNewCell(t *testing.T, cores float64) {
 	const cells = 100
 	th := NewTheatre(t, Notebook(nil))
 	th.Fill(cells)
 	next := th.Start(2, Notebook(nil))
 	onHost(hostcpu.Idle, th.Old, next)
-	order := control.RehearsalOrder{To: next.Identity, Requests: time.Hour, Budget: 1}
+	order := control.RehearsalOrder{To: next.Identity, Requests: time.Hour, Budget: 1, Cores: cores}
 	th.Await(order, func(*control.Rehearsal) bool { return th.Old.Rehearsal.Sampling() })
 	for i := range cells {
 		th.Must("GET", CellName(i), "/notes", "")

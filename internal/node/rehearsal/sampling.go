@@ -15,7 +15,7 @@ import (
 )
 
 const (
-	// sampleLanes is how many samples a holder has in flight.
+	// sampleLanes is how many calls with samples a holder has in flight.
 	sampleLanes = 16
 	// It sends at most sampleRate in a second, or busySampleRate while its host or its successor's is busy.
 	sampleRate, busySampleRate = 400, 100
@@ -123,13 +123,14 @@ type sampling struct {
 	*visit
 	sampler      *sampler
 	clock        sampleClock
+	spare        *spareTime
 	tried, voids atomic.Int64
 }
 
 // sampleStretch counts its time only if the successor has stayed to the end, and has run most
 // of the samples. One that stalls, or cannot read the copies, would otherwise pass untried.
 func (v *visit) sampleStretch(ctx context.Context, order control.RehearsalOrder) error {
-	s, d := &sampling{visit: v, sampler: newSampler()}, &v.service.director
+	s, d := &sampling{visit: v, sampler: newSampler(), spare: newSpareTime(order.Cores)}, &v.service.director
 	open := &tap{s.sampler, order.Writes}
 	d.waiting.Store(s.sampler)
 	defer d.waiting.CompareAndSwap(s.sampler, nil)
@@ -160,11 +161,16 @@ func (v *visit) sampleStretch(ctx context.Context, order control.RehearsalOrder)
 func (s *sampling) dispatch(ctx context.Context, trials *errgroup.Group, timeIsUp func()) (length time.Duration, _ error) {
 	began, pace := time.Now(), rate.NewLimiter(sampleRate, sampleLanes)
 	var spent spending
-	inFlight, ended, over := 0, make(chan struct{}, sampleLanes), false
+	type call struct {
+		trials int
+		took   time.Duration
+	}
+	inFlight, ended, over := 0, make(chan call, sampleLanes), false
 	for {
 		order, before := s.findings.sampleOrder()
 		order.Requests -= before
-		load := s.load()
+		s.spare.follow(s.reading.Load(), time.Now())
+		load := s.spare.loadWithout()
 		s.clock.advance(time.Since(began), order.Requests, load)
 		elapsed := s.clock.elapsed(order.Requests)
 		if !over && s.clock.isUp(order.Requests) {
@@ -178,18 +184,18 @@ func (s *sampling) dispatch(ctx context.Context, trials *errgroup.Group, timeIsU
 			wait = min(wait, order.Requests-elapsed)
 		}
 
-		var next *sample
+		var next []*sample
 		if inFlight < sampleLanes {
-			next = spent.next(s.sampler, order, elapsed, load)
+			next = s.next(&spent, order, elapsed, load)
 		}
-		if next != nil {
+		if len(next) > 0 {
 			pace.SetLimit(samplePace(load) * rate.Limit(s.clock.speed(order.Requests, load)))
-			if err := pace.Wait(ctx); err != nil {
+			if err := pace.WaitN(ctx, len(next)); err != nil {
 				return 0, err
 			}
 			inFlight++
 			trials.Go(func() error {
-				defer func() { ended <- struct{}{} }()
+				defer func(began time.Time) { ended <- call{len(next), time.Since(began)} }(time.Now())
 				return s.try(ctx, next)
 			})
 			continue
@@ -198,13 +204,34 @@ func (s *sampling) dispatch(ctx context.Context, trials *errgroup.Group, timeIsU
 			return length, context.Cause(ctx)
 		}
 		select {
-		case <-ended:
+		case c := <-ended:
 			inFlight--
+			s.spare.ended(c.trials, c.took)
 		case <-time.After(wait):
 		case <-ctx.Done():
 			return 0, context.Cause(ctx)
 		}
 	}
+}
+
+// next takes the samples of the next call.
+func (s *sampling) next(spent *spending, order control.RehearsalOrder, elapsed time.Duration, load hostcpu.Load) (batch []*sample) {
+	if s.spare.paces() { // Only the spare time lets trials go beyond the budget.
+		load = max(load, hostcpu.Moderate)
+	}
+	if one := spent.next(s.sampler, order, elapsed, load); one != nil {
+		return []*sample{one}
+	}
+	now := time.Now()
+	for most := s.spare.allowed(now); len(batch) < most && elapsed < order.Requests; {
+		more := s.sampler.take(isCheapAndNew)
+		if more == nil {
+			break
+		}
+		batch = append(batch, more)
+	}
+	s.spare.began(len(batch), now)
+	return batch
 }
 
 func samplePace(load hostcpu.Load) rate.Limit {
@@ -214,27 +241,43 @@ func samplePace(load hostcpu.Load) rate.Limit {
 	return sampleRate
 }
 
-func (s *sampling) try(ctx context.Context, next *sample) error {
-	defer s.sampler.done(next)
-	if s.findings.condemned(next.Route) || next.imageless && !s.giveImage(ctx, next) || next.proof.Wait(ctx) != nil {
+func (s *sampling) try(ctx context.Context, batch []*sample) error {
+	var ready []*sample
+	for _, next := range batch {
+		defer s.sampler.done(next)
+		if s.prepare(ctx, next) {
+			ready = append(ready, next)
+		}
+	}
+	if len(ready) == 0 {
 		return context.Cause(ctx)
+	}
+	if err := s.rehearse(ctx, ready...); err != nil {
+		return err
+	}
+	for _, next := range ready {
+		if next.first.Void {
+			s.voids.Add(1)
+		} else {
+			s.tried.Add(1)
+		}
+	}
+	return nil
+}
+
+// prepare makes a sample ready to leave the node. It reports false for one that is to have no trial.
+func (s *sampling) prepare(ctx context.Context, next *sample) bool {
+	if s.findings.condemned(next.Route) || next.imageless && !s.giveImage(ctx, next) || next.proof.Wait(ctx) != nil {
+		return false
 	}
 	next.Image.Tail = next.Image.Tail.Merged()
 	if next.Image.Tail.Bytes() > maxSampleTail {
-		return nil
+		return false
 	}
 	if isCarried(next.Image) {
 		next.Image = s.carrying(ctx, next.Image)
 	}
-	if err := s.rehearse(ctx, next); err != nil {
-		return err
-	}
-	if next.first.Void {
-		s.voids.Add(1)
-	} else {
-		s.tried.Add(1)
-	}
-	return nil
+	return true
 }
 
 // giveImage gives a sample its cell as that is now. It reports false if the cell has gone, or is kept busy.

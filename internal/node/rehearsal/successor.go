@@ -44,6 +44,8 @@ type introduction struct {
 	// Busy says that its host has little processor time to spare, and Idle that it has plenty.
 	Busy bool `json:"busy,omitempty"`
 	Idle bool `json:"idle,omitempty"`
+	// Used is the share of that time which is taken, if it is known.
+	Used float64 `json:"used,omitempty"`
 }
 
 func (i introduction) load() hostcpu.Load {
@@ -117,7 +119,7 @@ func (svc *Service) Mount(mux *http.ServeMux) {
 		load := svc.stage.hostLoad()
 		return introduction{
 			Sum: svc.blank.schema.Load().Sum, Migrations: len(svc.kernel.App.Migrations), Checks: svc.kernel.App.Has(app.OnCheck), Vacant: svc.kernel.Engine.Vacant(),
-			Runs: svc.kernel.App.Has(app.OnRun), Busy: load == hostcpu.Busy, Idle: load == hostcpu.Idle,
+			Runs: svc.kernel.App.Has(app.OnRun), Busy: load == hostcpu.Busy, Idle: load == hostcpu.Idle, Used: svc.stage.hostUsed(),
 		}, svc.mustBe(to)
 	})
 	mux.HandleFunc("POST "+TryPath, svc.serveTrials)

@@ -92,17 +92,21 @@ type stage struct {
 	memory *sched.Budget
 	// hostLoad tells whether trials would take processor time that requests need.
 	hostLoad func() hostcpu.Load
+	// hostUsed is the share of the host that was taken at the last hostLoad.
+	hostUsed func() float64
 }
 
 // copyBytes is what a trial may keep of its cell, beside what it writes.
 const copyBytes = 8 << 20
 
 func newStage(limits launch.Limits) *stage {
+	meter := new(hostcpu.Meter)
 	return &stage{
 		gate:     sched.NewGate(int(min(max(limits.MemoryBytes/4/copyBytes, 8), 64))),
 		copies:   kernel.NewCopies(limits),
 		memory:   sched.NewBudget(limits),
-		hostLoad: new(hostcpu.Meter).Load,
+		hostLoad: meter.Load,
+		hostUsed: meter.Used,
 	}
 }
 

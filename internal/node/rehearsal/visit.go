@@ -48,8 +48,8 @@ type visit struct {
 	end      context.CancelFunc
 	// known is nil while the successor is out of reach.
 	known atomic.Pointer[introduction]
-	// lastLoad has what load returns.
-	lastLoad atomic.Int64
+	// reading is the last pulse's.
+	reading atomic.Pointer[reading]
 	// restOwed adds up rests that were too short to take, in nanoseconds.
 	restOwed atomic.Int64
 	// doubting has a value while a failure is being looked into.
@@ -145,13 +145,20 @@ func queueLoad(waited, span time.Duration) hostcpu.Load {
 }
 
 // load is the heaviest of those on this node's queue, on its host and on the successor's host.
-func (v *visit) load() hostcpu.Load { return hostcpu.Load(v.lastLoad.Load()) }
+func (v *visit) load() hostcpu.Load {
+	if last := v.reading.Load(); last != nil {
+		return last.load
+	}
+	return hostcpu.Moderate
+}
 
 // greet learns how the successor is.
 func (v *visit) greet(ctx context.Context, queue hostcpu.Load) error {
 	known, err := v.to.introduce(ctx, pulsePatience)
 	if err == nil {
-		v.lastLoad.Store(int64(max(queue, v.service.stage.hostLoad(), known.load())))
+		stage := v.service.stage
+		load := max(queue, stage.hostLoad(), known.load())
+		v.reading.Store(&reading{load: load, queue: queue, used: max(stage.hostUsed(), known.Used)})
 		v.known.Store(&known)
 	}
 	return err

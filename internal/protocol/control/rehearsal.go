@@ -59,6 +59,8 @@ type RehearsalOrder struct {
 	// Budget is the holder's part of the fleet's trials of requests, which it spreads over that time. The first sample of
 	// each route and status is tried besides. Without a Budget, only the holder's own pace limits them.
 	Budget int `json:"budget,omitempty"`
+	// Cores is the holder's part of its host's, by which it paces the trials that go beyond the Budget. Without it, those run unpaced while the hosts are idle.
+	Cores float64 `json:"cores,omitempty"`
 	// Writes adds other methods than GET and HEAD, socket messages and timers.
 	Writes bool `json:"writes,omitempty"`
 }

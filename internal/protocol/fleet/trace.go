@@ -16,6 +16,9 @@ type Trace struct {
 	// Phases are in the order in which they first began. Together they are the whole rollout, up to Through.
 	Phases  Parts     `json:"phases"`
 	Through time.Time `json:"through"`
+	// Checks says for how long each gate was closed in the phase "rehearsal". They run side by side. Trials counts the requests that were rehearsed in it.
+	Checks Parts `json:"checks,omitempty"`
+	Trials int   `json:"trials,omitempty"`
 	// Steps counts those that were traced: the steps of the phase "steps". Parts adds up their parts, the longest first.
 	Steps int   `json:"steps,omitempty"`
 	Parts Parts `json:"parts,omitempty"`
@@ -77,6 +80,11 @@ func (s StepTrace) String() string {
 
 // Took is the time of all the phases.
 func (t Trace) Took() time.Duration { return t.Phases.Took() }
+
+// Rehearsal describes that phase. There must be Checks.
+func (t Trace) Rehearsal() string {
+	return fmt.Sprintf("the rehearsal tried %d requests, and waited for %s", t.Trials, t.Checks)
+}
 
 // MeanStep describes the mean of the steps that were traced. There must be one.
 func (t Trace) MeanStep() string {

@@ -135,6 +135,7 @@ func (m Memo) follow(s subject) (_ Memo, ask []string) {
 	runs := sync.OnceValue(func() storedRuns { return m.past.storedRuns(s) })
 	earlier := sync.OnceValue(m.past.toGoOn)
 	shapes := sync.OnceValue(func() map[int][]uint32 { return m.past.with(t.reports()...).shapes() })
+	var mayEnd []string
 	for _, name := range names {
 		h, n := t.holders[name], s.Running(name)
 		switch order := last[name]; {
@@ -157,10 +158,24 @@ func (m Memo) follow(s subject) (_ Memo, ask []string) {
 			}
 			if h.ended == 0 && (s.Since(h.ordered) >= order.For || h.worked > 0 && s.Since(n.Asked) >= askPause) {
 				ask = append(ask, name)
+			} else if h.ended == 0 && order.Enough > 0 && s.Since(h.ordered) >= order.Enough {
+				mayEnd = append(mayEnd, name)
 			}
 		}
 	}
+	if t.unended() <= timing.LastHolders {
+		ask = append(ask, mayEnd...)
+	}
 	return m, ask
+}
+
+func (t try) unended() (holders int) {
+	for _, h := range t.holders {
+		if h.ended == 0 {
+			holders++
+		}
+	}
+	return holders
 }
 
 // listen takes in the holders' reports on their orders, and notes any fault.

@@ -63,6 +63,7 @@ func (p *Planner) Judge(r fleet.Rollout, rejected bool) (_ fleet.Rollout, o Outc
 	}
 	var busy, stuck wait.Several
 	var finished bool
+	var replaying []string
 	o.began = wait.Since(p.last.Began, f.Now, f.Holders.Any(func(n *node) bool { return p.samplingOrder(n, r) != nil }))
 	overdue := f.Since(o.began) - f.Record.Spec.Rollout.Rehearse
 	ending := o.began != 0 && overdue >= 0 && overdue < timing.SamplingEnd
@@ -76,8 +77,13 @@ func (p *Planner) Judge(r fleet.Rollout, rejected bool) (_ fleet.Rollout, o Outc
 			busy.Add(samplingFor{n.Name, f.Record.Spec.Rollout.Rehearse})
 			if ending {
 				o.Ask = append(o.Ask, n.Name)
+			} else if order := p.samplingOrder(n, r); order != nil && order.Past > 0 && overdue < 0 {
+				replaying = append(replaying, n.Name)
 			}
 		}
+	}
+	if finished && len(replaying) <= timing.LastHolders {
+		o.Ask = append(o.Ask, replaying...)
 	}
 	// A sample need not come from every node, so one that can reach no successor is not awaited for long.
 	o.straggling = wait.Since(p.last.Straggling, f.Now, finished)

@@ -66,6 +66,7 @@ func (p *Planner) Orders(roll Rollout, pairs []Pair) Orders {
 		if samples && p.sampled(from) {
 			o.Requests, o.Writes = policy.Rehearse, policy.RehearseWrites
 			o.Budget, o.Past = p.budget(from, o), p.past(from, o)
+			o.Cores = p.cores(from, o)
 		}
 		if len(o.Ranges) > 0 || o.Requests > 0 {
 			orders[from.Name] = o

@@ -3,7 +3,6 @@ package rehearse
 import (
 	"time"
 
-	"sluice.dev/sluice/internal/controller/plan/comparison"
 	"sluice.dev/sluice/internal/controller/plan/wait"
 	"sluice.dev/sluice/internal/protocol/control"
 )
@@ -11,7 +10,6 @@ import (
 // This file says when a rehearsal may end before its time, because its holders have replayed the reads of the seconds before it.
 
 // past returns how much of an order's time the holder may take from its past.
-// A small fleet takes none: its comparison needs the whole time anyway.
 func (p *Planner) past(holder *node, order *control.RehearsalOrder) time.Duration {
 	if last := p.lastOrder(holder, order.To.Release); last != nil && last.Requests == order.Requests {
 		return last.Past
@@ -19,10 +17,21 @@ func (p *Planner) past(holder *node, order *control.RehearsalOrder) time.Duratio
 	past := min(order.Requests*3/4, control.RehearsalPast)
 	// Seconds without a gateway had none of the usual reads.
 	blind := p.f.Gateways.Away != 0 && p.f.Since(p.f.Gateways.Away) < past
-	if blind || order.Writes || !comparison.MayBeWide(p.f) {
+	if blind || !p.mayReplay() {
 		return 0
 	}
 	return past
+}
+
+// cores returns a holder's part of its host's, for an order that has a past. Only that has so many samples at once that they need pacing.
+func (p *Planner) cores(holder *node, order *control.RehearsalOrder) float64 {
+	if last := p.lastOrder(holder, order.To.Release); last != nil && last.Requests == order.Requests {
+		return last.Cores
+	}
+	if order.Past == 0 {
+		return 0
+	}
+	return float64(holder.On.Cores) / float64(max(holder.On.Holders, 1))
 }
 
 // tooSoon keeps a rehearsal that has lasted so long from ending before its time while something is in doubt that only time can settle.

@@ -43,10 +43,14 @@ func (p *Planner) spread(holders []*node, pairs []Pair, orders Orders, began tim
 		users[order.To.Name]++
 	}
 	awaited, awaitsOwn := p.awaited(len(successors), len(orders)+len(holders), began), map[string]bool{}
-	for _, n := range awaited {
+	nearby, awaitsNearby := p.awaitedNearby(began), map[string]bool{}
+	for _, n := range slices.Concat(awaited, nearby) {
 		awaitsOwn[n.For] = true
 	}
-	expected := len(successors) + len(awaited)
+	for _, n := range nearby {
+		awaitsNearby[n.Host] = true
+	}
+	expected := len(successors) + max(len(awaited), len(nearby))
 	most := (len(orders) + len(holders) + expected - 1) / expected
 	place := func(holder *node, suits func(successor *node) bool) bool {
 		free := slices.DeleteFunc(slices.Clone(successors), func(successor *node) bool { return users[successor.Name] >= most || !suits(successor) })
@@ -61,7 +65,7 @@ func (p *Planner) spread(holders []*node, pairs []Pair, orders Orders, began tim
 	// The holder's own host comes first, so that a slow or distant host delays only its own holders.
 	var far []*node
 	for _, n := range holders {
-		if !awaitsOwn[n.Name] && !place(n, func(successor *node) bool { return successor.Host == n.Host }) {
+		if !awaitsOwn[n.Name] && !place(n, func(successor *node) bool { return successor.Host == n.Host }) && !awaitsNearby[n.Host] {
 			far = append(far, n)
 		}
 	}
@@ -77,7 +81,7 @@ func (p *Planner) spread(holders []*node, pairs []Pair, orders Orders, began tim
 // Where holders must share anyway, it is enough that most are up, which gives each under twice its part.
 func (p *Planner) awaited(up, holders int, began time.Duration) []*node {
 	f := p.f
-	starting := f.Nodes.Filter(func(n *node) bool { return f.IsNew(n) && !n.Gone() && n.Report == nil })
+	starting := f.Nodes.Filter(p.isStarting)
 	shared := holders > up+len(starting)
 	if shared && up > len(starting) || began != 0 && f.Since(began) >= timing.SuccessorWait {
 		return nil

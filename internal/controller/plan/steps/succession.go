@@ -93,6 +93,9 @@ func (m Maker) going(roll *rollout.State) []*node {
 	}
 	if roll.Allowance.StopAhead() && roll.StepsPastGroups() == 0 { // The first cells stand until they have had enough requests, so the busiest go first.
 		highestFirst(rest, func(n *node) float64 { return math.Round(n.Loads.Rate()) }, func(_, _ *node) int { return 0 })
+		if rollout.ManyAtOnce(f) {
+			hostsInTurn(rest)
+		}
 	}
 	return slices.Concat(leading, broken, drained, superseded, rest)
 }
@@ -107,6 +110,16 @@ func acrossHosts(nodes []*node) {
 		return onHost[n.Host]
 	}
 	highestFirst(nodes, remaining, func(a, b *node) int { return cmp.Compare(a.Host, b.Host) })
+}
+
+// hostsInTurn puts each host's first node before any host's second, and so on. The first successors run the rehearsal, which should load all hosts alike.
+func hostsInTurn(nodes []*node) {
+	onHost, turn := map[string]float64{}, make(map[*node]float64, len(nodes))
+	for _, n := range nodes {
+		turn[n] = onHost[n.Host]
+		onHost[n.Host]++
+	}
+	highestFirst(nodes, func(n *node) float64 { return -turn[n] }, func(_, _ *node) int { return 0 })
 }
 
 // highestFirst sorts nodes by rank, then by tie, and then as they were. Each plan sorts

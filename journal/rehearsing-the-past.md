@@ -76,6 +76,8 @@ In a rollout of 32 nodes on 16 hosts, most holders sampled for 1.25 s and some f
 
 ## What is left
 
+[A later entry](spare-time.md) has what this did at full size, and what followed.
+
 - Weighing memory takes up to 450 ms in every set, though one would do.
 - The leader hears of an early end at the next poll, which is up to 270 ms later with 180 nodes and 1 s with 1,000. Asking sooner would add polls just when a starved fleet can least bear them.
 - The fetch of the program is paced for its first 200 ms, and holders wait up to 500 ms for their successors. Both guard busy hosts, and were left.

@@ -6,6 +6,7 @@
 //	work with one successor         visit, which scans the cells and tells the release's faults from noise
 //	pick real requests              sampler, which the kernel feeds through a tap
 //	keep the last seconds' reads    past, with which a sampleClock runs faster than time
+//	go beyond the budget evenly     spareTime
 //	keep the results                findings, triedSchemas
 //	run a trial                     trialRun, on the stage
 //

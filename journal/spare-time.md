@@ -1,0 +1,63 @@
+# A rehearsal fills every host evenly
+
+## The problem
+
+[With loans](where-the-time-goes-with-loans.md), the rehearsal took 4.2 to 5.1 s of a full-size rollout of 17.4 to 18.7. [Replaying the past](rehearsing-the-past.md) was meant to end it in under 3.
+
+That run's samples of each process, ten a second, say what it waited for. This is the second rollout. Each digit is how busy a host was for 0.1 s, in tenths.
+
+| host | successors | their processor time, s | from the first node's start |
+| --- | --- | --- | --- |
+| 5 | 4 | 6.9 | `778885446887546875458733898326672287623321` |
+| 10 | 1 | 2.3 | `752477524458942575211222333254332222222111` |
+| 0 | 4 | 1.5 | `7578883443556346533455344556455544467343323` |
+| 4 | 0 | 0 | `454433344556645456555543566553555435543354` |
+
+1. **The trials fell on 12 hosts of 20.** The first successors were those of the busiest nodes, so a host had none to five. And holders were dealt out once most successors were up, so those of a host that was a little late, like host 0, stood nearly unused.
+   Hosts with one successor in use were done after 1.8 to 3.4 s, and those with four after 3.3 to 5.1.
+2. **Those hosts worked in bursts.** An idle reading let all holders try all that they had. The next reading was busy, and stopped them all. So a host was about 90% busy for one pulse, and 30% for one or two.
+3. **The comparison was not last.** Its sealed processes used 12 to 15 core-seconds in all, and their last bursts of work were within 2.5 s. Their samples have gaps, so its end is not known well.
+
+## The limit
+
+Successors used 52 to 64 core-seconds, with their starts. Holders used 52 to 96 above their usual cost, with their part of the comparison. That is 105 to 160, or 1.0 to 1.4 ms for each of the 112,000 trials that a model expects.
+The hosts have 160 cores, of which users took 39 to 50. So the work fits in 1.0 to 1.3 s if nothing is left idle, and in 1.4 to 1.8 s if a fifth is.
+Starts fill the hosts for the first 0.6 to 0.8 s. The sampling itself needs 1.25 s.
+
+## What is built
+
+| part | rule | gain by itself |
+| --- | --- | --- |
+| The first successors | Each host's busiest node has one before any host has two. The busiest of all is still the canary. | With the next row, the fullest host has the trials of 9 holders in place of about 20. |
+| The wait for them | A holder waits up to 1 s for a successor that is starting on its own host, unless that is over 85% busy. | |
+| Batches | Quick trials beyond the budget go eight in a call. Each result is still sent before the next trial begins. | 0.32 to 0.34 ms of processor time for a trial, against 0.49 to 0.66 (`BenchmarkTrialsInACall`, three runs, both nodes) |
+| Spare time | Those trials begin on a host under 60% busy. At each pulse a holder claims its part of what is free below 80%. It stops while a host is busy or its requests queue. | the table below |
+| The last holders | Once at most 12 have yet to end their rehearsal or comparison, they are asked without waiting for a poll. | up to one poll, which is 270 ms at full size |
+
+The budget, the first samples of each route, status and shape, and the rule for a busy host are as they were. So is a fleet without a past, and a holder whose trials mostly take over 5 ms.
+
+`TestSpareTimeTriesAsMuchAndKeepsItsHostLessBusy` runs the real pacing and clock on a simulated host of 8 cores, whose 9 holders have 5,580 samples. These are means of 20 seeds. The unpaced rule has the same cost of a trial, though it has no batches.
+
+| users take | a trial, ms | unpaced: trials; s; s over 85% busy | paced |
+| --- | --- | --- | --- |
+| 28% | 0.5 | 5,580; 1.69; 0.17 | 5,580; 1.60; 0 |
+| 28% | 1 | 5,549; 2.34; 0.59 | 5,580; 2.22; 0 |
+| 28% | 2 | 4,307; 2.80; 1.12 | 4,898; 3.19; 0.68 |
+| 45% | 1 | 3,488; 2.39; 0.32 | 4,715; 2.61; 0 |
+| 55% | 1 | 762; 1.56; 0 | 2,955; 2.49; 0 |
+| 70% | 1 | none | none |
+
+**We guessed that an even load would be much faster. It is not.** It tries more, and keeps hosts from being busy. The time comes from the spreading and the batches.
+A host that users keep 50 to 60% busy now goes beyond the budget too, and is up to 80% busy for those seconds.
+
+A rollout's trace now says how many requests were rehearsed, and for how long each of the three gates was closed.
+
+## Options
+
+| option | verdict |
+| --- | --- |
+| Fill hosts to 75%, and claim half of the room at each pulse. | In the model it was no faster than bursts, and slower at 45% (4.4 s against 3.8). |
+| Pace slow trials too. | With trials of 10 ms it tried 10 to 25% fewer, since one claim overshoots and the next reading stops it. They keep the old rule. |
+| Begin only on an idle reading. | Not built. Holders' pulses are not in step, so the first would keep the last from ever seeing one. |
+| End the trials beyond the budget after 2.5 s, or once nine holders in ten have finished. | Not built. Either tries less than before in some fleet. |
+| Only spread, and batch. | It has most of the gain in time, but brings the bursts to all hosts, where they would starve the comparison's sets. |

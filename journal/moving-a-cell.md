@@ -75,8 +75,16 @@ At first there was one sign for the fleet, and only imports were refused. A purg
 The leader asks once it has chosen the holder, so no rollback comes in between. A restore leaves signed cells out of each order to an older node, and counts them as failed. That covers a restore which began before the rollback.
 A sign is never deleted: its deletion could land after the cell's next freeze. So a cell that has come back is refused too, until a newer program runs. Imports of many cells are still refused for the whole fleet.
 
+## Damage hid a fence
+
+The same tester found that a damaged cell is overwritten blindly, so its fence was not seen. A backup's restore, which is the usual answer to damage, brought a cell back that had left. So did an import, and a purge let a new one be made.
+A node now refuses to overwrite a signed cell whose fence it cannot read: `TestDamageLetsNoOperatorOverwriteAFence`. That leaves a repair, which says what it gives up.
+
 ## Tests
 
 `TestAMoveCanBeInterruptedAtEveryCall` has 108 cases: each of nine calls is lost, loses its answer, or loses its node before or after saving. The command then goes on, is run again or is called off.
 A client writes before each call, and every call is made once more at the end. `fence_test.go` beside it has the features.
 `TestACellMovesToAnotherClusterAndBackUnderTraffic` runs two real clusters with four writers, and kills a node, a leader and the command on the way back.
+
+The tester moved a TypeScript cell between two real clusters 20 times, under three writers. After each of the five commits, both nodes were killed and wiped, paused for 6 s or rolled out, or the move was abandoned and called off.
+All 2,190 acknowledged writes were there, once. Waiting mail and a held group at either end refused a move, and the old place's samples and bytes went.

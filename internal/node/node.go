@@ -34,6 +34,7 @@ import (
 	"sluice.dev/sluice/internal/node/tasks"
 	"sluice.dev/sluice/internal/node/timers"
 	"sluice.dev/sluice/internal/node/upkeep"
+	"sluice.dev/sluice/internal/protocol/cellmove"
 	"sluice.dev/sluice/internal/protocol/launch"
 	"sluice.dev/sluice/internal/protocol/link"
 	"sluice.dev/sluice/internal/protocol/routes"
@@ -106,6 +107,9 @@ func New(runtime app.Runtime, e engine.Engine, config launch.Config) (*Node, err
 	n.Copier = snapshot.NewCopier(k, feed, config.Dir)
 	overwriter := n.Features.Overwriter
 	overwriter.Load, overwriter.Shapes = n.Holds.Restores.Load, overwrite.NewShapes(k, n.client)
+	overwriter.HasBeenInMove = func(ctx context.Context, cell string) (bool, error) {
+		return cellmove.HasSign(ctx, k.Engine.FleetStore(), cell)
+	}
 	n.Purger = purging.NewPurger(k, overwriter, n.forget) // It adds to the kernel's Program, which a rehearsal copies.
 	n.Purger.EraseFiles = forms.Erase
 

@@ -34,6 +34,8 @@ type Writer struct {
 	RestoreIsOver func(id int64) bool
 	// Load, if set, returns the key of the backup's restore that is under way, or none. Until that ends, a cell knows that it has had its file.
 	Load func() string
+	// HasBeenInMove, if set, is cellmove.HasSign in the fleet's store.
+	HasBeenInMove func(ctx context.Context, cell string) (bool, error)
 	// HasConsumer says that the fleet has a feed.url. Without one, only a cell that has emitted tells the feed that it is overwritten.
 	HasConsumer atomic.Bool
 	// Shapes checks imported files that are ahead of the app.
@@ -167,6 +169,11 @@ func hasHadLoad(c *kernel.Call, key string) bool {
 // Apply has a transaction replace its cell. It commits only what differs from present, if that is set and has the cell's bytes.
 // The records of the cell's recent requests stay, or a repeat would run one of them again. So does what it has had by mail.
 func (w *Writer) Apply(c *kernel.Call, o Content, present io.ReaderAt) (err error) {
+	if !o.Repairs { // A repair looks for the fence in the cell's last whole state.
+		if err := w.checkHiddenFence(c); err != nil {
+			return err
+		}
+	}
 	file, wake, deletes := o.File, o.Wake, o.File.Size() == 0
 	b, whole := w.inheritance(c, o, deletes)
 	if !whole {

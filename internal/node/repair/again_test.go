@@ -4,18 +4,23 @@ import (
 	"bytes"
 	"errors"
 	"fmt"
+	"io"
+	"net/http"
 	"testing"
 	"time"
 
 	"sluice.dev/sluice/internal/base/bucket"
 	"sluice.dev/sluice/internal/engine/pack"
+	"sluice.dev/sluice/internal/node/celldb"
 	. "sluice.dev/sluice/internal/node/nodetest"
+	"sluice.dev/sluice/internal/node/overwrite"
 	"sluice.dev/sluice/internal/protocol/cellops"
 	"sluice.dev/sluice/internal/protocol/control"
 	"sluice.dev/sluice/internal/protocol/damage"
 	"sluice.dev/sluice/internal/protocol/keyspace"
 	"sluice.dev/sluice/internal/protocol/lease"
 	"sluice.dev/sluice/internal/protocol/letters"
+	"sluice.dev/sluice/internal/protocol/purge"
 )
 
 // queueAgain does what the command does before it repairs a range, and returns the terms for that.
@@ -194,6 +199,27 @@ func TestARepairKeepsAFence(t *testing.T) {
 		restart(w, lose(w))
 		repair(w, began, backup)
 		w.Expect(w.Request("a", "/"), "410 the cell has moved to west")
+	})
+}
+
+func TestDamageLetsNoOperatorOverwriteAFence(t *testing.T) {
+	InWorld(t, Counter(nil), func(t *testing.T, w *World) {
+		ctx := t.Context()
+		east, west := MoveEnd{World: w, Name: "east", Cell: "a"}, MoveEnd{World: w.Elsewhere(), Name: "west", Cell: "a"}
+		w.Expect(w.Request("a", "/"), "200 n=1.")
+		file := w.RawFile("a")
+		Check(east.MoveTo(west).Run(ctx))
+		finishPurges(w)
+		restart(w, corruptCell(w, "a"))
+		wantDamaged(w, "a")
+		for _, err := range []error{
+			w.Backups.PutBack(ctx, cellops.Parcel{Cell: "a", Bytes: int64(len(file))}, celldb.NewSpool(file), cellops.WriteTerms{Key: "1", Replace: true}),
+			w.Overwrite("a", io.NewSectionReader(bytes.NewReader(file), 0, int64(len(file))), 0, overwrite.UnlessEmpty(true)),
+			w.Purger.BeginPurge(ctx, purge.Intent{ID: purge.NewID(), Cell: "a"}),
+		} {
+			ExpectRefusal(t, err, http.StatusConflict, "damage hides whether it has left")
+		}
+		wantDamaged(w, "a")
 	})
 }
 

@@ -70,7 +70,7 @@ func lastingFailure(err error) string {
 		return "the history is damaged"
 	case errors.Is(err, engine.ErrFull):
 		return engine.ErrFull.Error()
-	case errors.As(err, new(kernel.FencedError)):
+	case errors.As(err, new(kernel.FencedError)), errors.Is(err, overwrite.ErrMayBeFenced):
 		return "the cell is moving between fleets, or has moved"
 	case errors.Is(err, errBeforeArrival):
 		return errBeforeArrival.Error()

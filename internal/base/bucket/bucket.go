@@ -77,6 +77,8 @@ type Condition struct {
 // Config says how to reach a bucket. The client confines itself to Prefix, and
 // callers' keys are relative to it.
 type Config struct {
+	// Service is empty for S3 and for Sluice's own store.
+	Service Service `json:"service,omitempty"`
 	// Endpoints has one URL, or one for each store process over which keys are spread.
 	Endpoints    []string `json:"endpoints"`
 	Region       string   `json:"region"`
@@ -87,7 +89,7 @@ type Config struct {
 	SessionToken string   `json:"sessionToken,omitempty"`
 	// VirtualHosted says that each endpoint's host names the bucket, so that paths do not.
 	VirtualHosted bool `json:"virtualHosted,omitempty"`
-	// Credentials, if it is FromAWS, takes the place of those three. Each process then sets Keys for itself.
+	// Credentials, if it is FromAWS or the Service, takes the place of those three. Each process then sets Keys for itself.
 	Credentials string `json:"credentials,omitempty"`
 	Keys        *Keys  `json:"-"`
 	// Pin, if set, names the only key that https endpoints may have, in place of the system's roots.

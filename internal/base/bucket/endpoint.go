@@ -34,6 +34,7 @@ type endpoint struct {
 	keys        aws.CredentialsProvider
 	signer      atomic.Pointer[signer]
 	s3          *s3.Client
+	tigris      bool
 	// skew is how far the store's clock was ahead, when it last refused a signature.
 	skew atomic.Int64
 	// witness, unless nil, is sent in wire.WitnessHeader.
@@ -53,7 +54,7 @@ func newEndpoint(c Config, address string) (*endpoint, error) {
 	if host := parsed.Hostname(); !c.VirtualHosted && strings.HasPrefix(host, c.Bucket+".s3") && strings.Contains(host, ".amazonaws.com") {
 		return nil, fmt.Errorf("the store's endpoint %q names the bucket: add --s3-virtual-hosted, or give the region's, such as https://s3.%s.amazonaws.com", address, c.Region)
 	}
-	e := &endpoint{url: *parsed, config: c, connections: newConnections(c), keys: c.provider()}
+	e := &endpoint{url: *parsed, config: c, connections: newConnections(c), keys: c.provider(), tigris: isTigris(parsed.Hostname())}
 	options := s3.Options{
 		BaseEndpoint: &address, UsePathStyle: true, Region: c.Region, Credentials: e.keys,
 		HTTPClient: e, HTTPSignerV4: e, Retryer: aws.NopRetryer{},
@@ -116,22 +117,28 @@ func (e *endpoint) send(ctx context.Context, c call) (*http.Response, error) {
 	if err := e.SignHTTP(ctx, keys, request, hash, "s3", e.config.Region, time.Time{}); err != nil {
 		return nil, err
 	}
-	progress := meterOf(ctx)
-	if progress != nil && c.class == bulkWrites { // A small body leaves at once, and is cheaper to send as it is.
-		progress.countUpload(request)
-	}
-	response, err := e.do(request, c.class)
+	response, err := e.metered(request, c.class)
 	if err != nil {
 		return nil, err
 	}
 	if response.StatusCode == http.StatusOK || response.StatusCode == http.StatusPartialContent {
-		if progress != nil {
-			response.Body = progress.count(response.Body)
-		}
 		return response, nil
 	}
 	defer response.Body.Close()
 	return nil, readRejection(response)
+}
+
+// metered is do that counts an upload, and the body of a success, as the attempt's progress.
+func (e *endpoint) metered(request *http.Request, via class) (*http.Response, error) {
+	progress := meterOf(request.Context())
+	if progress != nil && via == bulkWrites { // A small body leaves at once, and is cheaper to send as it is.
+		progress.countUpload(request)
+	}
+	response, err := e.do(request, via)
+	if err == nil && progress != nil && response.StatusCode < http.StatusMultipleChoices {
+		response.Body = progress.count(response.Body)
+	}
+	return response, err
 }
 
 // Do is how the SDK's S3 client sends a request.
@@ -144,6 +151,9 @@ func (e *endpoint) do(request *http.Request, via class) (*http.Response, error) 
 	}
 	if name := e.witness.Load(); name != nil {
 		request.Header.Set(wire.WitnessHeader, *name)
+	}
+	if e.tigris {
+		request.Header.Set(tigrisConsistent, "true")
 	}
 	response, err := e.connections.roundTrip(request, via)
 	if err != nil {
@@ -158,7 +168,7 @@ func (e *endpoint) do(request *http.Request, via class) (*http.Response, error) 
 		if position, err := wire.ParsePosition(header); err == nil {
 			e.observe(position)
 		}
-	} else if response.StatusCode == http.StatusOK {
+	} else if response.StatusCode < http.StatusMultipleChoices {
 		NoteUnguarded(request.Context())
 	}
 	return response, nil
@@ -189,6 +199,9 @@ func OpenAdmin(c Config) (Admin, error) {
 
 // Call sends a signed request to every store process, and returns their replies in order.
 func (a Admin) Call(ctx context.Context, method, path string, body []byte) ([][]byte, error) {
+	if a.client.driven != nil {
+		return nil, fmt.Errorf("%w: %w", ErrRefused, Rejection(http.StatusNotImplemented, "NotImplemented", "only Sluice's own store has "+path))
+	}
 	sum := sha256.Sum256(body)
 	return fanOut(a.client.endpoints, func(e *endpoint) ([]byte, error) {
 		response, err := e.send(ctx, call{method: method, path: path, body: bytes.NewReader(body), size: int64(len(body)), hash: hex.EncodeToString(sum[:])})

@@ -10,7 +10,7 @@ import (
 )
 
 // ErrCannotLimit means that the store offers no credentials that are limited to a prefix.
-var ErrCannotLimit = errors.New("this store cannot limit credentials to a prefix: set store.sts in the cluster file")
+var ErrCannotLimit = errors.New("this store cannot limit credentials to a prefix")
 
 // Trust says whether credentials may reach beyond their prefix where the store cannot stop that cheaply.
 type Trust bool
@@ -59,8 +59,10 @@ func (i issuer) Issue(ctx context.Context, prefix string, trust Trust) (Config, 
 		return issued, nil
 	case trust == Trusted:
 		return issued, nil
+	case issued.Service != "":
+		return Config{}, fmt.Errorf("%w: previews need S3, or Sluice's own store", ErrCannotLimit)
 	case i.client.config.STS.RoleARN == "":
-		return Config{}, ErrCannotLimit
+		return Config{}, fmt.Errorf("%w: set store.sts in the cluster file", ErrCannotLimit)
 	}
 	if issued, err = assumeRole(ctx, i.client, issued); err != nil {
 		return Config{}, err
@@ -93,6 +95,9 @@ func (i issuer) Revoke(ctx context.Context, prefix string) error {
 
 // ownStore reports whether the store is Sluice's, which alone tells its position.
 func (i issuer) ownStore(ctx context.Context) (bool, error) {
+	if i.client.driven != nil {
+		return false, nil
+	}
 	key := i.client.config.Prefix + ProbeKey
 	home := i.client.home(key)
 	if home.position().Commit == 0 {

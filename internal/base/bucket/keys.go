@@ -22,7 +22,7 @@ const (
 	renewalPatience = 30 * time.Second
 )
 
-// Keys are credentials that change. They are renewed in the background, so a request waits only if there are none that are valid.
+// Keys are credentials that change. Those of a Service are only a SessionToken. They are renewed in the background, so a request waits only if there are none that are valid.
 // The SDK's own cache would make every request wait for a renewal, and fail with it.
 type Keys struct {
 	fetch    aws.CredentialsProviderFunc

@@ -23,9 +23,9 @@ func (c Config) Place(machine string, resolve func(host string) []netip.Addr) st
 	fmt.Fprint(digest, c.Name())
 	for _, endpoint := range c.Endpoints {
 		var addrs []netip.Addr
-		var amazons bool
+		var universal bool
 		if u, err := url.Parse(endpoint); err == nil {
-			addrs, amazons = resolve(u.Hostname()), strings.HasSuffix(u.Hostname(), ".amazonaws.com")
+			addrs, universal = resolve(u.Hostname()), isLargeCloud(u.Hostname())
 		}
 		if len(addrs) == 0 {
 			fmt.Fprintf(digest, " %q", machine)
@@ -34,13 +34,17 @@ func (c Config) Place(machine string, resolve func(host string) []netip.Addr) st
 			switch addr = addr.Unmap(); {
 			case !addr.IsGlobalUnicast():
 				fmt.Fprintf(digest, " %q", machine)
-			// Amazon changes its addresses all the time, and a bucket's name there means the same to everyone. Any other address may not.
-			case !amazons:
+			// A large cloud changes its addresses all the time, and a bucket's name there means the same to everyone. Any other address may not.
+			case !universal:
 				fmt.Fprintf(digest, " %q %s", machine, addr)
 			}
 		}
 	}
 	return fmt.Sprintf("%x", digest.Sum(nil)[:16])
+}
+
+func isLargeCloud(host string) bool {
+	return strings.HasSuffix(host, ".amazonaws.com") || strings.HasSuffix(host, ".blob.core.windows.net") || host == "storage.googleapis.com"
 }
 
 // Slate returns the part of b where processes prove to each other that they share it.

@@ -48,10 +48,15 @@ type countedBody struct {
 
 func (b countedBody) Read(p []byte) (int, error) {
 	n, err := b.ReadCloser.Read(p)
-	for m := b.meter; m != nil; m = m.outer {
-		m.bytes.Add(int64(n))
-	}
+	b.meter.add(n)
 	return n, err
+}
+
+// add does nothing to a nil meter.
+func (m *meter) add(bytes int) {
+	for ; m != nil; m = m.outer {
+		m.bytes.Add(int64(bytes))
+	}
 }
 
 type patientKey struct{}

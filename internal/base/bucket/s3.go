@@ -40,19 +40,21 @@ var castagnoli = crc32.MakeTable(crc32.Castagnoli)
 type client struct {
 	config    Config
 	endpoints []*endpoint
-	alarm     rate.Sometimes
+	// driven, if the store is not S3, makes the calls in the client's place.
+	driven *driven
+	alarm  rate.Sometimes
 	// quiet says that a refusal is no cause for alarm.
 	quiet bool
 }
 
-// Open returns a client for an S3 bucket. It makes no request, and takes nothing
+// Open returns a client for a bucket. It makes no request, and takes nothing
 // from the environment. A process should share one, for the sake of its connections.
 func Open(c Config) (Bucket, error) {
 	client, err := newClient(c)
 	if err != nil {
 		return nil, err
 	}
-	return Within(Gauged(client, clock.System()), c.Prefix), nil
+	return Within(Gauged(client.objects(), clock.System()), c.Prefix), nil
 }
 
 func newClient(c Config) (*client, error) {
@@ -75,7 +77,18 @@ func newClient(c Config) (*client, error) {
 		}
 		opened.endpoints = append(opened.endpoints, e)
 	}
-	return opened, nil
+	var err error
+	if c.Service != "" {
+		opened.driven, err = newDriven(opened)
+	}
+	return opened, err
+}
+
+func (c *client) objects() Bucket {
+	if c.driven != nil {
+		return c.driven
+	}
+	return c
 }
 
 func (*client) Gauge() *Gauge { return nil }
@@ -120,26 +133,43 @@ func (c *client) Get(ctx context.Context, key string) (Object, error) {
 	if err != nil {
 		return Object{}, err
 	}
+	return wholeObject(key, reply, reply.Header.Get("Etag"))
+}
+
+func wholeObject(key string, reply *http.Response, etag string) (Object, error) {
 	defer reply.Body.Close()
 	var data bytes.Buffer
 	data.Grow(int(min(max(reply.ContentLength, 0), largestPreallocation)) + bytes.MinRead)
 	if _, err := data.ReadFrom(reply.Body); err != nil {
 		return Object{}, fmt.Errorf("%s: %w", key, err)
 	}
-	return Object{data.Bytes(), reply.Header.Get("Etag")}, nil
+	return Object{data.Bytes(), etag}, nil
 }
 
 func (c *client) Open(ctx context.Context, key string, offset, length int64) (io.ReadCloser, error) {
 	header := http.Header{}
-	if offset > 0 || length >= 0 {
-		span := "bytes=" + strconv.FormatInt(offset, 10) + "-"
-		if length >= 0 {
-			// HTTP has no empty range.
-			span += strconv.FormatInt(offset+max(length, 1)-1, 10)
-		}
+	if span := Range(offset, length); span != "" {
 		header.Set("Range", span)
 	}
 	reply, err := c.object(ctx, key, call{class: reads.upTo(length), method: http.MethodGet, header: header})
+	return spanOf(key, offset, length, reply, err)
+}
+
+// Range returns the header that asks for what Open does, or nothing for a whole object.
+func Range(offset, length int64) string {
+	if offset == 0 && length < 0 {
+		return ""
+	}
+	span := "bytes=" + strconv.FormatInt(offset, 10) + "-"
+	if length >= 0 {
+		// HTTP has no empty range.
+		span += strconv.FormatInt(offset+max(length, 1)-1, 10)
+	}
+	return span
+}
+
+// spanOf makes Open's result of the answer to a Range.
+func spanOf(key string, offset, length int64, reply *http.Response, err error) (io.ReadCloser, error) {
 	switch {
 	case errors.Is(err, errBeyondEnd):
 		return http.NoBody, nil
@@ -165,9 +195,16 @@ func (c *client) Upload(ctx context.Context, key string, body io.ReaderAt, size 
 	return err
 }
 
-func (c *client) put(ctx context.Context, key string, body func() io.Reader, size int64, when Condition) (string, error) {
+func checkSize(key string, size int64) error {
 	if size > MaxObjectBytes {
-		return "", fmt.Errorf("%w: %s has %d bytes, and an object may have 5 GiB", ErrRefused, key, size)
+		return fmt.Errorf("%w: %s has %d bytes, and an object may have 5 GiB", ErrRefused, key, size)
+	}
+	return nil
+}
+
+func (c *client) put(ctx context.Context, key string, body func() io.Reader, size int64, when Condition) (string, error) {
+	if err := checkSize(key, size); err != nil {
+		return "", err
 	}
 	sum := crc32.New(castagnoli)
 	if read, err := io.Copy(sum, body()); err != nil || read != size {

@@ -55,7 +55,7 @@ func assumeRole(ctx context.Context, root *client, issued Config) (Config, error
 	transport := newTransport(Config{CA: root.config.CA, Proxies: root.config.Proxies, Dial: root.config.Dial}, 1)
 	defer transport.CloseIdleConnections()
 	// A redirect would carry the signed request and its session token elsewhere, and the credentials would come from there.
-	direct := &http.Client{Transport: transport, CheckRedirect: func(*http.Request, []*http.Request) error { return http.ErrUseLastResponse }}
+	direct := &http.Client{Transport: transport, CheckRedirect: followNone}
 	reply, err := sts.New(sts.Options{
 		BaseEndpoint: &settings.Endpoint,
 		Region:       issued.Region,
@@ -69,7 +69,9 @@ func assumeRole(ctx context.Context, root *client, issued Config) (Config, error
 		DurationSeconds: aws.Int32(int32(root.config.Session().Seconds())),
 		Policy:          &policy,
 	})
-	if err != nil {
+	if r := rejectionOf(err); r != nil && (r.Code == "PackedPolicyTooLarge" || strings.Contains(r.Message, "sts:TagSession")) {
+		return Config{}, fmt.Errorf("%w while the controllers' session has tags. Under EKS Pod Identity, give their association --disable-session-tags: %w", ErrCannotLimit, r)
+	} else if err != nil {
 		return Config{}, fmt.Errorf("assume %s: %w", settings.RoleARN, err)
 	}
 	session := reply.Credentials

@@ -23,6 +23,10 @@ func NewVersionProbe(c Config) (VersionProbe, error) {
 func (p VersionProbe) KeepsVersions(ctx context.Context) (bool, error) {
 	c := p.client
 	key := c.config.Prefix + ProbeKey + "-versions"
+	if d := c.driven; d != nil {
+		keeps, err := d.driver.KeepsVersions(ctx, key)
+		return keeps, d.explain(key, err)
+	}
 	if _, err := c.Put(ctx, key, nil, Condition{}); err != nil {
 		return false, err
 	}

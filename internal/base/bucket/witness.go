@@ -131,7 +131,7 @@ func (w *Witness) StoreWaits() string {
 
 // read returns the count in the store and its ETag, or ErrBehind if that count is lower than reached.
 func (w *Witness) read(ctx context.Context, reached uint64) (count uint64, etag string, _ error) {
-	object, err := w.client.Get(ctx, w.key())
+	object, err := w.client.objects().Get(ctx, w.key())
 	if err != nil && !errors.Is(err, ErrNotFound) {
 		return 0, "", err
 	}
@@ -209,7 +209,7 @@ func (w *Witness) advance(ctx context.Context) error {
 // raise swaps the next count into the store. A delayed swap cannot lower it again.
 func (w *Witness) raise(ctx context.Context) (uint64, error) {
 	for _, prefix := range w.awaited {
-		listed, err := w.client.List(ctx, w.client.config.Prefix+prefix, "")
+		listed, err := w.client.objects().List(ctx, w.client.config.Prefix+prefix, "")
 		if err != nil {
 			return 0, err
 		}
@@ -219,7 +219,7 @@ func (w *Witness) raise(ctx context.Context) (uint64, error) {
 		}
 	}
 	if len(w.awaited) > 0 {
-		_, err := w.client.List(ctx, w.key(), "") // A store that has restarted waits for some witness's call.
+		_, err := w.client.objects().List(ctx, w.key(), "") // A store that has restarted waits for some witness's call.
 		return 0, err
 	}
 	key, count := w.key(), w.last.Count
@@ -233,7 +233,7 @@ func (w *Witness) raise(ctx context.Context) (uint64, error) {
 	}
 	if len(w.client.endpoints) > 1 {
 		// A LIST reaches every store process, and learns its position.
-		if _, err := w.client.List(ctx, key, ""); err != nil {
+		if _, err := w.client.objects().List(ctx, key, ""); err != nil {
 			return 0, err
 		}
 	}
@@ -243,7 +243,7 @@ func (w *Witness) raise(ctx context.Context) (uint64, error) {
 		}
 		w.unmarked = false
 	}
-	etag, err := w.client.Put(ctx, key, strconv.AppendUint(nil, count+1, 10), Condition{IfAbsent: etag == "", IfMatch: etag})
+	etag, err := w.client.objects().Put(ctx, key, strconv.AppendUint(nil, count+1, 10), Condition{IfAbsent: etag == "", IfMatch: etag})
 	if errors.Is(err, ErrPrecondition) || errors.Is(err, ErrNotFound) {
 		return 0, fmt.Errorf("%s changed, and must be read again", key)
 	}

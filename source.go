@@ -5,7 +5,7 @@ import (
 	"io/fs"
 )
 
-//go:embed go.mod go.sum LICENSE *.go internal/*/*.go internal/*/*/*.go internal/*/*/*/*.go sluicefeed/*.go sluicetest/*.go examples/*/*.go
+//go:embed go.mod go.sum LICENSE *.go internal/*/*.go internal/*/*/*.go internal/*/*/*/*.go sluiceazure/*.go sluicefeed/*.go sluicegcs/*.go sluicetest/*.go examples/*/*.go
 var source embed.FS
 
 // Source returns the source of this module, from which `sluice init` copies the

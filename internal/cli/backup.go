@@ -22,7 +22,7 @@ func backupCommand(g *globals) *cobra.Command {
 		backupCreateCommand(g), backupRestoreCommand(g), backupCancelCommand(g), backupListCommand(g), backupVerifyCommand(g))
 }
 
-// archiveFlags say how to reach a place that is given as s3://BUCKET/PREFIX.
+// archiveFlags say how to reach a place that is in a bucket.
 type archiveFlags struct{ s3 s3Flags }
 
 func (f *archiveFlags) add(cmd *cobra.Command) *cobra.Command {
@@ -31,13 +31,18 @@ func (f *archiveFlags) add(cmd *cobra.Command) *cobra.Command {
 }
 
 func (f archiveFlags) open(place string) (backup.Archive, error) {
-	rest, inBucket := strings.CutPrefix(place, "s3://")
-	if inBucket != (f.s3.endpoint != "") || !inBucket && (place == "" || strings.Contains(place, "://")) {
-		return backup.Archive{}, badInput("give a folder, or s3://BUCKET/PREFIX with --s3-endpoint")
-	} else if !inBucket {
+	switch scheme, rest, inBucket := strings.Cut(place, "://"); {
+	case !inBucket && place != "" && f.s3.endpoint+f.s3.gcsEndpoint == "":
 		return backup.Archive{Medium: backup.Folder(place)}, nil
+	case inBucket && scheme == "s3" && f.s3.endpoint != "":
+		f.s3.bucket.Bucket, f.s3.bucket.Prefix = splitBucket(rest)
+	case inBucket && scheme == "azure" && f.s3.endpoint == "":
+		f.s3.azure = "https://" + rest
+	case inBucket && scheme == "gs" && f.s3.endpoint == "":
+		f.s3.gcs = place
+	default:
+		return backup.Archive{}, badInput("give a folder, or s3://BUCKET/PREFIX with --s3-endpoint, or gs://BUCKET/PREFIX, or azure://ACCOUNT.blob.core.windows.net/CONTAINER/PREFIX")
 	}
-	f.s3.bucket.Bucket, f.s3.bucket.Prefix, _ = strings.Cut(strings.TrimRight(rest, "/")+"/", "/")
 	config, err := f.s3.config()
 	if err == nil {
 		config, err = config.WithProxies()

@@ -64,8 +64,8 @@ func clusterInitCommand(g *globals) *cobra.Command {
 	flags.BoolVar(&plan.tls, "tls", true, "use TLS between the processes and for the admin API")
 	flags.BoolVar(&plan.storeAccess, "store-access", false, "put the store's root key in the context file too, for benchmarks")
 	plan.s3.add(cmd)
-	cmd.MarkFlagsOneRequired("store", "s3-endpoint")
-	cmd.MarkFlagsMutuallyExclusive("store", "s3-endpoint")
+	cmd.MarkFlagsOneRequired("store", "s3-endpoint", "azure-container", "gcs-bucket")
+	cmd.MarkFlagsMutuallyExclusive("store", "s3-endpoint", "azure-container", "gcs-bucket")
 	return cmd
 }
 
@@ -142,8 +142,9 @@ func forgetCommand(g *globals) *cobra.Command {
 
 // s3Flags name a bucket other than Sluice's own store.
 type s3Flags struct {
-	endpoint, caFile string
-	bucket           bucket.Config
+	endpoint, caFile        string
+	azure, gcs, gcsEndpoint string
+	bucket                  bucket.Config
 }
 
 // addService adds the flags that say how to reach a service, which is used as some role.
@@ -153,7 +154,8 @@ func (f *s3Flags) addService(cmd *cobra.Command, role string) {
 	flags.StringVar(&f.bucket.Credentials, "s3-credentials", "", "`aws` has each machine find its own credentials, as the AWS SDK does, in place of those keys")
 	flags.StringVar(&f.bucket.Region, "s3-region", "us-east-1", "the bucket's region")
 	flags.BoolVar(&f.bucket.VirtualHosted, "s3-virtual-hosted", false, "name the bucket in the endpoint's host, as BUCKET.HOST, and not in the path")
-	flags.StringVar(&f.caFile, "s3-ca", "", "a PEM `file` of the authorities to trust for S3 and STS, in place of the system's")
+	flags.StringVar(&f.caFile, "s3-ca", "", "a PEM `file` of the authorities to trust for the bucket and STS, in place of the system's")
+	flags.StringVar(&f.gcsEndpoint, "gcs-endpoint", "", "the `URL` of Google Cloud Storage (default "+googleEndpoint+")")
 }
 
 func (f *s3Flags) add(cmd *cobra.Command) {
@@ -163,24 +165,48 @@ func (f *s3Flags) add(cmd *cobra.Command) {
 	flags.StringVar(&f.bucket.Prefix, "s3-prefix", "", "what begins every key, such as sluice/")
 	flags.StringVar(&f.bucket.STS.Endpoint, "sts-endpoint", "", "the `URL` of the service that limits credentials to a prefix, which previews need")
 	flags.StringVar(&f.bucket.STS.RoleARN, "sts-role", "", "the `ARN` of the role to assume there")
+	flags.StringVar(&f.azure, "azure-container", "", "the `URL` of an Azure Blob container to use as the store, with each machine's own credentials or $"+azureKeyVariable)
+	flags.StringVar(&f.gcs, "gcs-bucket", "", "the `name` of a Google Cloud Storage bucket to use as the store, with each machine's own credentials")
+	cmd.MarkFlagsMutuallyExclusive("s3-endpoint", "azure-container", "gcs-bucket")
 	cmd.MarkFlagsRequiredTogether("s3-endpoint", "s3-bucket")
 	cmd.MarkFlagsRequiredTogether("sts-endpoint", "sts-role")
 }
 
-// config is zero if no bucket is named. The keys are not flags, which every user of a machine can see.
-func (f s3Flags) config() (bucket.Config, error) {
-	if f.endpoint == "" && f.bucket.Credentials != "" {
-		return bucket.Config{}, badInput("--s3-credentials needs --s3-endpoint")
-	} else if f.endpoint == "" {
+// named returns the bucket that the flags name, if any. The keys are not flags, which every user of a machine can see.
+func (f s3Flags) named() (bucket.Config, error) {
+	c := f.bucket
+	switch {
+	case f.endpoint == "" && c.Credentials != "":
+		return c, badInput("--s3-credentials needs --s3-endpoint")
+	case f.gcs == "" && f.gcsEndpoint != "":
+		return c, badInput("--gcs-endpoint needs a bucket on Google Cloud Storage")
+	case f.azure+f.gcs != "" && (c.Prefix != "" || c.VirtualHosted || c.STS != bucket.STS{}):
+		return c, badInput("--s3-prefix, --s3-virtual-hosted and --sts-role are only for S3. Elsewhere, a prefix follows the bucket's name and a slash")
+	case f.gcs != "":
+		return googleBucket(f.gcs, f.gcsEndpoint), nil
+	case f.azure != "":
+		c, err := azureContainer(f.azure)
+		if err != nil {
+			return c, badInput("%w", err)
+		}
+		return c, nil
+	case f.endpoint == "":
 		return bucket.Config{}, nil
 	}
-	c := f.bucket
 	c.Endpoints, c.AccessKey, c.SecretKey = []string{f.endpoint}, os.Getenv("SLUICE_S3_ACCESS_KEY"), os.Getenv("SLUICE_S3_SECRET_KEY")
 	if c.Credentials == "" && (c.AccessKey == "" || c.SecretKey == "") {
 		return c, badInput("--s3-endpoint needs --s3-credentials aws, or SLUICE_S3_ACCESS_KEY and SLUICE_S3_SECRET_KEY in the environment")
 	}
-	c, err := cloud.Attach(c)
-	if err != nil {
+	return c, nil
+}
+
+// config is zero if no bucket is named.
+func (f s3Flags) config() (bucket.Config, error) {
+	c, err := f.named()
+	if err != nil || len(c.Endpoints) == 0 {
+		return bucket.Config{}, err
+	}
+	if c, err = cloud.Attach(c); err != nil {
 		return c, badInput("--s3-credentials: %w", err)
 	}
 	if c.VirtualHosted {

@@ -30,7 +30,7 @@ func upCommand(g *globals) *cobra.Command {
 			if err := address.NewDomains(o.Domain, o.PreviewDomain).Check(); err != nil {
 				return badInput("--preview-domain: %w", err)
 			}
-			if o.StoreS3Like && (o.StoreLatency != 0 || o.StoreLongTail || s3.endpoint != "") {
+			if o.StoreS3Like && (o.StoreLatency != 0 || o.StoreLongTail || s3.endpoint+s3.azure+s3.gcs != "") {
 				return badInput("--store-s3-like goes with none of --store-latency, --store-tail and --s3-endpoint")
 			}
 			if _, _, err := net.SplitHostPort(o.Listen); err != nil {

@@ -89,6 +89,9 @@ func (m *move) run(ctx context.Context) (err error) {
 	case ctx.Err() != nil:
 		return context.Cause(ctx)
 	case m.OriginalGone && gone:
+		if err := m.checkPrograms(ctx); err != nil {
+			return err
+		}
 		if err := m.Confirm(m.result); err != nil {
 			return err
 		}

@@ -21,6 +21,11 @@ import (
 //go:embed unneeded.txt
 var unneeded string
 
+// cloudOnly names those that only a cloud's driver imports. An app neither requires nor downloads them until it imports that.
+//
+//go:embed cloudonly.txt
+var cloudOnly string
+
 // dropUnneededModules trims the library's go.mod and go.sum.
 func (f files) dropUnneededModules() error {
 	const modName, sumName = LibraryDir + "/go.mod", LibraryDir + "/go.sum"
@@ -58,6 +63,7 @@ func appModule(name string, libraryMod []byte) ([]byte, error) {
 	if err := errors.Join(app.AddModuleStmt("example.com/"+name), app.AddGoStmt(library.Go.Version)); err != nil {
 		return nil, err
 	}
+	library.Require = slices.DeleteFunc(library.Require, func(r *modfile.Require) bool { return slices.Contains(strings.Fields(cloudOnly), r.Mod.Path) })
 	for _, r := range library.Require {
 		r.Indirect = true
 	}

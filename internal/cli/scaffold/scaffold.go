@@ -22,8 +22,11 @@ import (
 // LibraryDir is where an app keeps its copy of the library.
 const LibraryDir = "third_party/sluice"
 
-// publicPackages are the directories that an app can import.
-var publicPackages = []string{".", "./sluicetest"}
+// publicPackages are the directories that an app can import. A new app imports only commonPackages.
+var (
+	publicPackages = slices.Concat(commonPackages, []string{"./sluiceazure", "./sluicegcs"})
+	commonPackages = []string{".", "./sluicetest"}
+)
 
 // ErrNoModule means that a directory has no go.mod that can be read.
 var ErrNoModule = errors.New("the library goes beside an app's go.mod")

@@ -50,10 +50,10 @@ func runGo(t *testing.T, dir string, env []string, args ...string) []string {
 	return strings.Fields(string(output))
 }
 
-// imported describes each package that the public ones import, on any system that an app is written on.
-func imported(t *testing.T, format string) (words []string) {
+// imported describes each package that some public ones import, on any system that an app is written on.
+func imported(t *testing.T, format string, packages []string) (words []string) {
 	for _, system := range []string{"linux", "darwin", "windows"} {
-		words = append(words, runGo(t, checkout, []string{"GOOS=" + system}, append([]string{"list", "-deps", "-f", format}, publicPackages...)...)...)
+		words = append(words, runGo(t, checkout, []string{"GOOS=" + system}, append([]string{"list", "-deps", "-f", format}, packages...)...)...)
 	}
 	return words
 }
@@ -61,18 +61,26 @@ func imported(t *testing.T, format string) (words []string) {
 func TestUnneededModulesFollowTheImportGraph(t *testing.T) {
 	mod, err := modfile.Parse("go.mod", []byte(readText(t, checkout, "go.mod")), nil)
 	check(t, err)
-	needed := imported(t, "{{with .Module}}{{.Path}}{{end}}")
-	var want []string
+	const module = "{{with .Module}}{{.Path}}{{end}}"
+	needed, common := imported(t, module, publicPackages), imported(t, module, commonPackages)
+	var never, forClouds []string
 	for _, r := range mod.Require {
 		if !slices.Contains(needed, r.Mod.Path) {
-			want = append(want, r.Mod.Path)
+			never = append(never, r.Mod.Path)
+		} else if !slices.Contains(common, r.Mod.Path) {
+			forClouds = append(forClouds, r.Mod.Path)
 		}
 	}
+	wantList(t, "unneeded.txt", unneeded, never)
+	wantList(t, "cloudonly.txt", cloudOnly, forClouds)
+}
+
+func wantList(t *testing.T, file, embedded string, want []string) {
 	slices.Sort(want)
 	if *update {
-		check(t, os.WriteFile("unneeded.txt", []byte(strings.Join(want, "\n")+"\n"), 0o644))
-	} else if !slices.Equal(strings.Fields(unneeded), want) {
-		t.Errorf("unneeded.txt is out of date: run go generate ./internal/cli/scaffold")
+		check(t, os.WriteFile(file, []byte(strings.Join(want, "\n")+"\n"), 0o644))
+	} else if !slices.Equal(strings.Fields(embedded), want) {
+		t.Errorf("%s is out of date: run go generate ./internal/cli/scaffold", file)
 	}
 }
 
@@ -87,7 +95,10 @@ func TestANewAppHasOnlyWhatItNeeds(t *testing.T) {
 			}
 		}
 	}
-	needed := imported(t, "{{.ImportPath}}")
+	if mod := readText(t, dir, "go.mod"); strings.Contains(mod, "Azure") || strings.Contains(mod, "google.golang.org/api") {
+		t.Errorf("the app requires a cloud's library:\n%s", mod)
+	}
+	needed := imported(t, "{{.ImportPath}}", publicPackages)
 	check(t, fs.WalkDir(os.DirFS(filepath.Join(dir, LibraryDir)), ".", func(name string, _ fs.DirEntry, err error) error {
 		if filepath.Ext(name) == ".go" && !slices.Contains(needed, filepath.Join(program.Module, filepath.Dir(name))) {
 			t.Errorf("nothing imports %s", name)

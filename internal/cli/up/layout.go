@@ -83,6 +83,9 @@ func (l *layout) load(o Options) (err error) {
 	if len(o.S3.Endpoints) > 0 {
 		fixed = fmt.Sprintf("--tls=%t --s3-bucket=%s --s3-prefix=%s", o.TLS, o.S3.Bucket, o.S3.Prefix)
 	}
+	if o.S3.Service != "" {
+		fixed = fmt.Sprintf("--tls=%t and %s/%s on %s", o.TLS, o.S3.Bucket, o.S3.Prefix, o.S3.Service)
+	}
 	switch l.settings, err = cluster.ReadFile[settings](l.settingsFile()); {
 	case errors.Is(err, fs.ErrNotExist):
 		if _, err := os.Stat(l.configFile()); err == nil {

@@ -40,6 +40,19 @@ func (s *server) needProgram(ctx context.Context, digest string) error {
 	if err == nil && !has {
 		err = invalid("program %s has not been uploaded", digest)
 	}
+	if err != nil {
+		return err
+	}
+	return s.needDriver(ctx, digest)
+}
+
+// needDriver refuses a program whose nodes could not reach the store.
+func (s *server) needDriver(ctx context.Context, digest string) error {
+	service := s.Cluster.Store.Service
+	reaches, err := program.Reaches(ctx, s.store, digest, service)
+	if err == nil && !reaches {
+		err = invalid("%v", service.Unlinked())
+	}
 	return err
 }
 

@@ -33,20 +33,22 @@ var (
 
 // Address is the part of a cluster file that says which store it is for.
 type Address struct {
-	Endpoints     []string `json:"endpoints"`
-	Bucket        string   `json:"bucket"`
-	Prefix        string   `json:"prefix,omitempty"`
-	VirtualHosted bool     `json:"virtualHosted,omitempty"`
+	Endpoints     []string       `json:"endpoints"`
+	Bucket        string         `json:"bucket"`
+	Prefix        string         `json:"prefix,omitempty"`
+	VirtualHosted bool           `json:"virtualHosted,omitempty"`
+	Service       bucket.Service `json:"service,omitempty"`
 }
 
 // Address returns that of the cluster's store.
 func (c Config) Address() Address {
-	return Address{c.Store.Endpoints, c.Store.Bucket, c.Store.Prefix, c.Store.VirtualHosted}
+	return Address{c.Store.Endpoints, c.Store.Bucket, c.Store.Prefix, c.Store.VirtualHosted, c.Store.Service}
 }
 
 // At returns the same cluster and credentials, with the store at another address.
 func (c Config) At(a Address) Config {
 	c.Store.Endpoints, c.Store.Bucket, c.Store.Prefix, c.Store.VirtualHosted = a.Endpoints, a.Bucket, a.Prefix, a.VirtualHosted
+	c.Store.Service = a.Service
 	return c
 }
 

@@ -34,7 +34,7 @@ const certificateFile, keyFile = "public.crt", "private.key"
 // A folder in memory keeps them from stalling behind tests that write gigabytes.
 const peersDir = "SLUICE_TEST_PEERS_DIR"
 
-// Foreign is someone else's S3 server. It serves HTTPS on loopback, with one
+// Foreign is someone else's server. It serves HTTPS on loopback, with one
 // bucket, until the test ends.
 type Foreign struct {
 	Config bucket.Config
@@ -45,6 +45,8 @@ type Foreign struct {
 	dir       string
 	program   string
 	transport *http.Transport
+	// create makes the bucket, and returns once that takes writes.
+	create func(context.Context) error
 	// kill returns once the process has ended.
 	kill func()
 }
@@ -57,6 +59,7 @@ func newForeign(t testing.TB, program string) *Foreign {
 		t.Skipf("%s is not on the PATH", program)
 	}
 	f := &Foreign{t: t, program: path}
+	f.create = f.createOnS3
 	f.dir, err = os.MkdirTemp(os.Getenv(peersDir), "sluice-"+program) //nolint:usetesting // TempDir cannot be told where.
 	f.must(err)
 	t.Cleanup(func() { f.must(os.RemoveAll(f.dir)) })
@@ -104,7 +107,9 @@ func (f *Foreign) start(port int, env, args []string) {
 	f.must(server.Start())
 	f.kill = func() { _, _ = server.Process.Kill(), server.Wait() }
 	f.t.Cleanup(f.kill)
-	if err := f.awaitBucket(); err != nil {
+	ctx, cancel := context.WithTimeout(f.t.Context(), time.Minute)
+	defer cancel()
+	if err := f.create(ctx); err != nil {
 		output, _ := os.ReadFile(log.Name())
 		f.t.Fatalf("%s did not start: %v\n%s", f.program, err, output)
 	}
@@ -119,9 +124,7 @@ func (f *Foreign) SDK() *s3.Client {
 	})
 }
 
-func (f *Foreign) awaitBucket() error {
-	ctx, cancel := context.WithTimeout(f.t.Context(), time.Minute)
-	defer cancel()
+func (f *Foreign) createOnS3(ctx context.Context) error {
 	admin, b := f.SDK(), Open(f.t, f.Config)
 	// The port opens before there is anywhere to write.
 	_, err := bucket.Retry(ctx, clock.System(), func(ctx context.Context) (string, error) {

@@ -41,7 +41,7 @@ func Azurite(t testing.TB) Emulator {
 	t.Helper()
 	e := Emulator{Foreign: newForeign(t, "azurite-blob"), AccountKey: base64.StdEncoding.EncodeToString([]byte(rand.Text()))}
 	issuer, port := e.issue(bucket.Azure), e.freePorts(1)[0]
-	e.Env = append(LocalProviders(issuer), "AZURE_STORAGE_KEY=", "AZURE_CLIENT_ID=", "AZURE_TOKEN_CREDENTIALS=ManagedIdentityCredential",
+	e.Env = append(LocalProviders(issuer), "AZURE_STORAGE_KEY=", "AZURE_TOKEN_CREDENTIALS=ManagedIdentityCredential",
 		"IDENTITY_ENDPOINT="+issuer, "IDENTITY_HEADER=secret", "IDENTITY_SERVER_THUMBPRINT=", "AZURE_POD_IDENTITY_AUTHORITY_HOST="+issuer)
 	e.create = e.creator(http.MethodPut, "/"+AzureAccount+"/sluice?restype=container", "")
 	e.start(port, []string{"AZURITE_ACCOUNTS=" + AzureAccount + ":" + e.AccountKey}, []string{

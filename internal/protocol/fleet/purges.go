@@ -8,7 +8,7 @@ import (
 )
 
 // VersionsKept says why a purge erases nothing in a bucket with versioning, and what to do.
-const VersionsKept = "the bucket has versioning, so its old versions still have the purged cells: delete its noncurrent versions"
+const VersionsKept = "the bucket has versioning or soft delete, so its old versions still have the purged cells: delete its noncurrent versions"
 
 // Purges is what a new leader must know of a fleet's purges. Their intents are stored apart, so it names no cell.
 type Purges struct {

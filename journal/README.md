@@ -69,6 +69,7 @@ when it was written. [The manual](../README.md#documentation) describes the prod
 | [The S3-like store, and the bill](s3-like-store.md) | [harsh-benchmarks](harsh-benchmarks.md) |
 | [Credentials from the cloud](cloud-credentials.md) |  |
 | [Slow, throttled and unsound stores](difficult-stores.md) |  |
+| [Azure Blob and Google Cloud Storage](azure-and-google.md) |  |
 | [A gauge of the store](a-gauge-of-the-store.md) | [holding-requests](holding-requests.md) |
 | [Benchmarks as harsh as the world](harsh-benchmarks.md) |  |
 | [A store in trouble gets no more calls](extra-calls.md) |  |

@@ -89,9 +89,6 @@ func (m *move) run(ctx context.Context) (err error) {
 	case ctx.Err() != nil:
 		return context.Cause(ctx)
 	case m.OriginalGone && gone:
-		if err := m.checkPrograms(ctx); err != nil {
-			return err
-		}
 		if err := m.Confirm(m.result); err != nil {
 			return err
 		}
@@ -127,6 +124,9 @@ func (m *move) betweenStores(ctx context.Context) error {
 		return unfit("%s has restarted, and is not yet vouched for. Start its controllers, or run `sluice store accept`", m.from)
 	}
 	if err := m.checkTarget(ctx); err != nil {
+		return err
+	}
+	if err := m.checkPrograms(ctx); err != nil {
 		return err
 	}
 	if err := m.Confirm(m.result); err != nil {

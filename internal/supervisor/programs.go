@@ -23,6 +23,7 @@ import (
 	"sluice.dev/sluice/internal/base/frames"
 	"sluice.dev/sluice/internal/base/hostcpu"
 	"sluice.dev/sluice/internal/base/rpc"
+	"sluice.dev/sluice/internal/protocol/bundle"
 	"sluice.dev/sluice/internal/protocol/cluster"
 )
 
@@ -120,7 +121,7 @@ func (p *programs) obtain(digest string, sources []string) error {
 		return nil
 	}
 	if err := verify(p.path(digest), digest); err == nil {
-		return p.verified.note(p.path(digest))
+		return p.makeReady(digest)
 	} else if !errors.Is(err, os.ErrNotExist) {
 		slog.Warn("fetching a damaged program again", "digest", digest, "err", err)
 	}
@@ -200,6 +201,14 @@ func (p *programs) download(digest string, patience time.Duration, open func(con
 	if err := os.Rename(p.partial(digest), p.path(digest)); err != nil {
 		return err
 	}
+	return p.makeReady(digest)
+}
+
+// makeReady follows a program's verification. So a bundle's files are unpacked when it comes, and checked as often as it is.
+func (p *programs) makeReady(digest string) error {
+	if err := bundle.PlaceFiles(p.path(digest)); err != nil {
+		return err
+	}
 	return p.verified.note(p.path(digest))
 }
 
@@ -273,10 +282,13 @@ func (p *programs) evict(inUse func(digest string) bool) {
 		if info, err := os.Stat(p.compressed(program.name)); err == nil {
 			unused[i].bytes += info.Size()
 		}
+		if _, err := os.Stat(bundle.FilesDir(p.path(program.name))); err == nil {
+			unused[i].bytes += program.bytes // A bundle is not compressed.
+		}
 	}
 	expired := keptPrograms.expired(unused, time.Now())
 	for _, digest := range expired {
-		if err := p.remove(digest); err != nil {
+		if err := errors.Join(os.RemoveAll(bundle.FilesDir(p.path(digest))), p.remove(digest)); err != nil {
 			slog.Warn("cannot delete a program", "err", err)
 		}
 	}

@@ -40,6 +40,10 @@ if (isMainThread) {
 	// banner gives packages in CommonJS what a module lacks.
 	banner = `import { createRequire as sluiceCreateRequire } from "node:module"; ` +
 		`Object.assign(globalThis, { require: sluiceCreateRequire("/app/"), __dirname: "/app", __filename: "/app/` + bundle.Script + `" }); ` + awaitImport
+	// bannerWithFiles is for a script that has files beside it, which it must be able to find.
+	bannerWithFiles = `import { createRequire as sluiceCreateRequire } from "node:module"; import { fileURLToPath as sluicePathOf } from "node:url"; ` +
+		`Object.assign(globalThis, { require: sluiceCreateRequire(import.meta.url), __dirname: sluicePathOf(new URL(".", import.meta.url)).slice(0, -1), ` +
+		`__filename: sluicePathOf(import.meta.url) }); ` + awaitImport
 	migrationsPrefix = "migrations:"
 )
 
@@ -61,6 +65,7 @@ type Result struct {
 type packageFile struct {
 	Name, Version, Main string
 	Engines             struct{ Node string }
+	Sluice              beside
 }
 
 // IsApp reports whether path is a folder that has a package.json, and no Go package.
@@ -85,7 +90,7 @@ func Build(dir string) (Result, error) {
 	if err != nil {
 		return Result{}, err
 	}
-	pkg, err := readPackage(dir)
+	pkg, err := readPackage[packageFile](dir)
 	if err != nil {
 		return Result{}, err
 	}
@@ -93,15 +98,24 @@ func Build(dir string) (Result, error) {
 	if err != nil {
 		return Result{}, err
 	}
+	manifest := bundle.Manifest{NodeJS: cmp.Or(pkg.Engines.Node, defaultNodeJS)}
+	if _, err := manifest.Versions(); err != nil {
+		return Result{}, fmt.Errorf("engines.node in %s: %w", filepath.Join(dir, "package.json"), err)
+	}
+	external, head := &externals{names: pkg.Sluice.External}, banner
+	if len(pkg.Sluice.External)+len(pkg.Sluice.Files) > 0 {
+		head = bannerWithFiles
+	}
 	quoted, _ := json.Marshal("./" + entry) // A string cannot fail.
 	built := api.Build(api.BuildOptions{
 		Stdin:         &api.StdinOptions{Contents: fmt.Sprintf(entryScript, quoted), ResolveDir: dir, Sourcefile: "node_modules/sluice/entry.js"},
 		AbsWorkingDir: dir, Outfile: bundle.Script, Bundle: true, Metafile: true,
-		Platform: api.PlatformNode, Format: api.FormatESModule, Engines: target, KeepNames: true, Banner: map[string]string{"js": banner},
+		Platform: api.PlatformNode, Format: api.FormatESModule, Engines: target, KeepNames: true, Banner: map[string]string{"js": head},
 		Sourcemap: api.SourceMapLinked, SourcesContent: api.SourcesContentExclude, SourceRoot: "/app/",
-		Loader: map[string]api.Loader{".html": api.LoaderText, ".css": api.LoaderText, ".wasm": api.LoaderBinary},
+		Loader: map[string]api.Loader{".html": api.LoaderText, ".css": api.LoaderText, ".wasm": api.LoaderBinary, ".node": api.LoaderEmpty},
 		Plugins: []api.Plugin{{Name: "sluice", Setup: func(build api.PluginBuild) {
 			resolveStart(build, dir)
+			external.resolve(build)
 			resolveOwnImports(build, dir)
 			resolveBrowserScripts(build, dir)
 			loadSQL(build)
@@ -118,16 +132,22 @@ func Build(dir string) (Result, error) {
 	if err != nil {
 		return Result{}, err
 	}
-	packed, err := bundle.Pack(cmp.Or(pkg.Engines.Node, defaultNodeJS), script, files[bundle.Script+".map"])
+	warnings, err := checkLeftOut(dir, built, pkg.Sluice.External)
 	if err != nil {
-		return Result{}, fmt.Errorf("engines.node in %s: %w", filepath.Join(dir, "package.json"), err)
+		return Result{}, err
 	}
+	var shipped shipment
+	if err := errors.Join(shipped.addOwn(dir, pkg.Sluice.Files), external.ship(dir, &shipped)); err != nil {
+		return Result{}, err
+	}
+	packed, err := bundle.Pack(bundle.Contents{
+		NodeJS: manifest.NodeJS, Script: script, SourceMap: files[bundle.Script+".map"], Files: shipped.files, Addons: shipped.addons,
+	})
 	label := strings.TrimSuffix(cmp.Or(pkg.Name, filepath.Base(dir))+"@"+pkg.Version, "@")
-	leftOut, err := describeLeftOut(dir, built)
-	return Result{packed, label, append(describe(built.Warnings), leftOut...)}, err
+	return Result{packed, label, append(describe(built.Warnings), warnings...)}, err
 }
 
-func readPackage(dir string) (pkg packageFile, _ error) {
+func readPackage[T any](dir string) (pkg T, _ error) {
 	path := filepath.Join(dir, "package.json")
 	text, err := os.ReadFile(path)
 	if err != nil {
@@ -161,7 +181,7 @@ func resolveStart(build api.PluginBuild, dir string) {
 	})
 }
 
-// resolveOwnImports turns an import of "migrations:FOLDER" into the folder's scripts, and refuses native addons and CSS modules.
+// resolveOwnImports turns an import of "migrations:FOLDER" into the folder's scripts, and refuses CSS modules.
 func resolveOwnImports(build api.PluginBuild, dir string) {
 	build.OnResolve(api.OnResolveOptions{Filter: "^" + migrationsPrefix}, func(args api.OnResolveArgs) (api.OnResolveResult, error) {
 		folder := filepath.Join(args.ResolveDir, strings.TrimPrefix(args.Path, migrationsPrefix))
@@ -175,9 +195,6 @@ func resolveOwnImports(build api.PluginBuild, dir string) {
 		scripts, err := sluice.ReadMigrations(os.DirFS(filepath.Join(dir, args.Path)))
 		text, _ := json.Marshal(append([]string{}, scripts...)) // Strings cannot fail.
 		return api.OnLoadResult{Contents: new(string(text)), Loader: api.LoaderJSON}, err
-	})
-	build.OnLoad(api.OnLoadOptions{Filter: `\.node$`}, func(args api.OnLoadArgs) (api.OnLoadResult, error) {
-		return api.OnLoadResult{}, fmt.Errorf("%s is a native addon, which a bundle cannot have", filepath.Base(args.Path))
 	})
 	build.OnLoad(api.OnLoadOptions{Filter: `\.module\.css$`}, func(args api.OnLoadArgs) (api.OnLoadResult, error) {
 		return api.OnLoadResult{}, fmt.Errorf("%s is a CSS module, whose styles nothing would serve: import a plain .css file, which gives its text", filepath.Base(args.Path))

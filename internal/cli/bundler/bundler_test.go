@@ -61,17 +61,28 @@ func TestAnAppThatCannotBeBundledSaysWhy(t *testing.T) {
 	}
 }
 
-func TestAPackageWhosePartsReachNoHostIsNamed(t *testing.T) {
-	built := testkit.Must(bundler.Build(appWith(t, map[string]string{
-		"src/index.ts":                           `import "@img/fast"; import "tokens"; import "plain"; export default {};`,
+func TestAPackageWhosePartsReachNoHostIsRefusedWithTheLineToAdd(t *testing.T) {
+	dir := appWith(t, map[string]string{
+		"src/index.ts":                           `import "@img/fast"; import "tokens"; import "plain"; import "fonts"; import "hash"; import "given"; import "given/given.wasm"; export default {};`,
 		"node_modules/@img/fast/index.js":        `require("./more.js");`,
 		"node_modules/@img/fast/more.js":         `console.log(1);`,
 		"node_modules/@img/fast/src/binding.gyp": `{}`,
 		"node_modules/tokens/index.js":           `require("fs").readFileSync(__dirname + "/tokens.wasm");`,
+		"node_modules/tokens/tokens.wasm":        "",
+		"node_modules/given/index.js":            `exports.usual = __dirname + "/given.wasm";`,
+		"node_modules/given/given.wasm":          "",
+		"node_modules/hash/index.js":             `require("hash-linux/hash.node");`,
+		"node_modules/hash-linux/hash.node":      "",
+		"node_modules/fonts/index.js":            `exports.load = () => require("fs").readFileSync(__dirname + "/font");`,
 		"node_modules/plain/index.js":            `console.log(__dirname);`,
 		"node_modules/unused/binding.gyp":        `{}`,
-	})))
-	if got := built.Warnings; len(got) != 2 || !strings.Contains(got[0], "@img/fast has a native addon") || !strings.Contains(got[1], "tokens reads a .wasm file") {
+	})
+	const line = `"sluice": {"external": ["@img/fast", "hash", "tokens"]}`
+	if _, err := bundler.Build(dir); err == nil || !strings.Contains(err.Error(), "@img/fast has a native addon") || !strings.HasSuffix(err.Error(), "\n"+line) {
+		t.Errorf("got %v", err)
+	}
+	tsapp.Write(dir, "package.json", "{"+line+"}")
+	if got := testkit.Must(bundler.Build(dir)).Warnings; len(got) != 1 || !strings.Contains(got[0], "fonts may read a file of its own") {
 		t.Errorf("got %q", got)
 	}
 }

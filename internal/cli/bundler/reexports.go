@@ -14,7 +14,10 @@ type metafile struct {
 	Inputs map[string]struct{ Imports []importOf }
 }
 
-type importOf struct{ Path, Kind string }
+type importOf struct {
+	Path, Kind string
+	External   bool
+}
 
 var unawaitedImport = regexp.MustCompile(`(?m)^(    )?(init_[^\s(]+)\(\);$`)
 
@@ -49,7 +52,7 @@ func awaitReExports(script []byte, meta metafile) []byte {
 		mend := func(line []byte) []byte {
 			parts := unawaitedImport.FindSubmatch(line)
 			imported, isAsync := fileOf[string(parts[2])]
-			if !isAsync || !slices.Contains(meta.Inputs[files[i]].Imports, importOf{imported, "import-statement"}) {
+			if !isAsync || !slices.Contains(meta.Inputs[files[i]].Imports, importOf{Path: imported, Kind: "import-statement"}) {
 				return line
 			}
 			return slices.Concat(parts[1], []byte("await "), line[len(parts[1]):])

@@ -70,6 +70,9 @@ func start(ctx context.Context, o Options, home string, fixedTimes bool) (p proc
 	spec.Config = launch.Config{
 		Fleet: o.File.Name, FixedTimes: fixedTimes, Node: lease.Node{Name: processName}, Limits: limits.Launch(), Credentials: rpc.Credentials{Token: rand.Text()},
 	}
+	if err := bundle.PlaceFiles(spec.Program); err != nil {
+		return p, err
+	}
 	if spec.Port, err = net.Listen("tcp", anyLocalPort); err != nil {
 		return p, err
 	}

@@ -4,12 +4,15 @@ package bundle
 import (
 	"archive/zip"
 	"bytes"
+	"cmp"
 	"encoding/json"
 	"errors"
 	"fmt"
 	"io"
+	"maps"
 	"os"
 	"path/filepath"
+	"slices"
 
 	"github.com/Masterminds/semver/v3"
 )
@@ -19,16 +22,18 @@ const Script = "app.mjs"
 
 const (
 	manifestFile, mapFile = "manifest.json", Script + ".map"
-	format                = 1
-	maxManifestBytes      = 4 << 10
-	magic                 = "PK\x03\x04"
+	// A host of 0.5.0 refuses formatWithFiles.
+	format, formatWithFiles = 1, 2
+	maxManifestBytes        = 256 << 10
+	magic                   = "PK\x03\x04"
 )
 
 // Manifest says what a bundle needs of a host.
 type Manifest struct {
 	Format int `json:"format"`
 	// NodeJS is a range of versions, as in the engines of a package.json.
-	NodeJS string `json:"nodejs"`
+	NodeJS string  `json:"nodejs"`
+	Addons []Addon `json:"addons,omitempty"`
 }
 
 // Versions parses NodeJS.
@@ -40,26 +45,49 @@ func (m Manifest) Versions() (*semver.Constraints, error) {
 	return versions, nil
 }
 
-// Pack returns a bundle, which is the same for the same arguments.
-func Pack(nodeJS string, script, sourceMap []byte) ([]byte, error) {
-	manifest := Manifest{Format: format, NodeJS: nodeJS}
-	if _, err := manifest.Versions(); err != nil {
-		return nil, err
+// HasFiles reports whether the bundle has more than its script. It then runs from [FilesDir].
+func (m Manifest) HasFiles() bool { return m.Format == formatWithFiles }
+
+// Contents are what a bundle is made of.
+type Contents struct {
+	NodeJS            string
+	Script, SourceMap []byte
+	// Files go beside the script, by their paths with slashes.
+	Files  map[string]File
+	Addons []Addon
+}
+
+// Pack returns a bundle, which is the same for the same contents.
+func Pack(c Contents) ([]byte, error) {
+	manifest := Manifest{Format: format, NodeJS: c.NodeJS, Addons: c.Addons}
+	if len(c.Files) > 0 {
+		manifest.Format = formatWithFiles
 	}
 	text, _ := json.Marshal(manifest) // These types cannot fail.
+	paths := slices.Sorted(maps.Keys(c.Files))
+	if err := checkPaths(paths); err != nil {
+		return nil, err
+	}
 	var packed bytes.Buffer
 	archive := zip.NewWriter(&packed)
-	for i, name := range []string{manifestFile, Script, mapFile} {
-		file, err := archive.CreateHeader(&zip.FileHeader{Name: name, Method: zip.Store})
-		if err == nil {
-			_, err = file.Write([][]byte{text, script, sourceMap}[i])
-		}
-		if err != nil {
-			return nil, err
-		}
+	err := errors.Join(add(archive, manifestFile, File{Data: text}), add(archive, Script, File{Data: c.Script}), add(archive, mapFile, File{Data: c.SourceMap}))
+	for _, path := range paths {
+		err = cmp.Or(err, add(archive, filesPrefix+path, c.Files[path]))
 	}
-	err := archive.Close()
+	err = errors.Join(err, archive.Close())
 	return packed.Bytes(), err
+}
+
+func add(archive *zip.Writer, name string, f File) error {
+	header := &zip.FileHeader{Name: name, Method: zip.Store}
+	if f.Executable {
+		header.SetMode(0o755)
+	}
+	w, err := archive.CreateHeader(header)
+	if err == nil {
+		_, err = w.Write(f.Data)
+	}
+	return err
 }
 
 // Is reports whether the program at path is a bundle.
@@ -74,13 +102,26 @@ func Is(path string) bool {
 	return string(start) == magic
 }
 
-// Unpack writes the script of the bundle at path, and its source map, into dir. Nobody need have reviewed the bundle.
-func Unpack(path, dir string) (m Manifest, _ error) {
+// Unpack makes dir, and writes the script of the bundle at path and its source map there, unless the bundle has files.
+// Nobody need have reviewed the bundle.
+func Unpack(path, dir string) (Manifest, error) {
 	archive, err := zip.OpenReader(path)
 	if err != nil {
-		return m, err
+		return Manifest{}, err
 	}
 	defer archive.Close()
+	m, err := manifestOf(archive)
+	if err = cmp.Or(err, os.MkdirAll(dir, 0o700)); err != nil {
+		return m, err
+	}
+	if m.HasFiles() {
+		_, err := filesOf(archive, path)
+		return m, err
+	}
+	return m, errors.Join(extract(archive, Script, dir), extract(archive, mapFile, dir))
+}
+
+func manifestOf(archive *zip.ReadCloser) (m Manifest, _ error) {
 	text, err := open(archive, manifestFile)
 	if err == nil {
 		err = json.NewDecoder(io.LimitReader(text, maxManifestBytes)).Decode(&m)
@@ -88,10 +129,10 @@ func Unpack(path, dir string) (m Manifest, _ error) {
 	switch {
 	case err != nil:
 		return m, fmt.Errorf("the bundle's manifest: %w", err)
-	case m.Format != format:
-		return m, fmt.Errorf("the bundle has format %d, and this Sluice reads format %d: deploy it with the cluster's version", m.Format, format)
+	case m.Format != format && !m.HasFiles():
+		return m, fmt.Errorf("the bundle has format %d, and this Sluice reads up to format %d: deploy it with the cluster's version", m.Format, formatWithFiles)
 	}
-	return m, errors.Join(os.MkdirAll(dir, 0o700), extract(archive, Script, dir), extract(archive, mapFile, dir))
+	return m, nil
 }
 
 // open refuses a compressed file, which could be far larger than its bundle.

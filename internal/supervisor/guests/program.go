@@ -5,27 +5,15 @@
 package guests
 
 import (
-	"context"
+	"cmp"
 	"crypto/sha256"
 	_ "embed"
 	"fmt"
 	"os"
-	"os/exec"
 	"path/filepath"
-	"slices"
-	"strings"
-	"time"
-
-	"github.com/Masterminds/semver/v3"
 
 	"sluice.dev/sluice/internal/protocol/bundle"
 	"sluice.dev/sluice/internal/protocol/launch"
-)
-
-const (
-	// oldestNodeJS is the first major version that Sluice's package runs on.
-	oldestNodeJS    = 20
-	versionPatience = 10 * time.Second
 )
 
 //go:embed unpool.cjs
@@ -38,6 +26,8 @@ type Program struct {
 	Flags  []string `json:"flags"`
 	// Dir is within the node's own, and goes with it.
 	Dir string `json:"dir"`
+	// Files, if set, is the folder that has the script and the files beside it. All the program's nodes on the host share it.
+	Files string `json:"files,omitempty"`
 	// Digest is the script's SHA-256.
 	Digest string `json:"digest"`
 }
@@ -45,7 +35,7 @@ type Program struct {
 func (p *Program) codeDir() string { return filepath.Join(p.Dir, "code") }
 func (p *Program) workDir() string { return filepath.Join(p.Dir, "work") }
 
-func (p *Program) script() string { return filepath.Join(p.codeDir(), bundle.Script) }
+func (p *Program) script() string { return filepath.Join(cmp.Or(p.Files, p.codeDir()), bundle.Script) }
 
 // digest is that of the script as the disk has it now.
 func (p *Program) digest() (string, error) {
@@ -54,6 +44,7 @@ func (p *Program) digest() (string, error) {
 }
 
 // Prepare unpacks the program at path into a node's directory, and chooses its Node.js. It returns nil for a program that is no bundle.
+// The caller has called bundle.PlaceFiles.
 func Prepare(path, nodeDir string, limits launch.Limits) (*Program, error) {
 	if !bundle.Is(path) {
 		return nil, nil
@@ -70,6 +61,9 @@ func Prepare(path, nodeDir string, limits launch.Limits) (*Program, error) {
 	if err != nil {
 		return nil, err
 	}
+	if manifest.HasFiles() {
+		p.Files = bundle.FilesDir(path)
+	}
 	unpool := filepath.Join(p.codeDir(), "unpool.cjs")
 	if err := os.WriteFile(unpool, unpoolScript, 0o400); err != nil {
 		return nil, err
@@ -82,51 +76,6 @@ func Prepare(path, nodeDir string, limits launch.Limits) (*Program, error) {
 		return nil, err
 	}
 	return p, os.Mkdir(p.workDir(), 0o700)
-}
-
-// findNodeJS returns the first on a search path whose version the bundle takes.
-func findNodeJS(manifest bundle.Manifest, searchPath string) (string, error) {
-	wanted, err := manifest.Versions()
-	if err != nil {
-		return "", err
-	}
-	var others []string
-	for _, dir := range filepath.SplitList(searchPath) {
-		path, err := filepath.EvalSymlinks(filepath.Join(dir, "node"))
-		if err != nil || !filepath.IsAbs(dir) {
-			continue
-		}
-		version, err := versionOf(path)
-		if err == nil && version.Major() >= oldestNodeJS && wanted.Check(version) {
-			return path, nil
-		}
-		other := fmt.Sprint(version)
-		if err != nil {
-			other = fmt.Sprintf("%s, which does not run (%v)", path, err)
-		} else if version.Major() < oldestNodeJS {
-			other += fmt.Sprintf(" (Sluice needs %d or later)", oldestNodeJS)
-		}
-		if !slices.Contains(others, other) {
-			others = append(others, other)
-		}
-	}
-	has := "no program called node"
-	if len(others) > 0 {
-		has = "only " + strings.Join(others, " and ")
-	}
-	return "", fmt.Errorf("the release needs Node.js %.60s, and the PATH of the host's supervisor has %s", manifest.NodeJS, has)
-}
-
-func versionOf(nodeJS string) (*semver.Version, error) {
-	ctx, cancel := context.WithTimeout(context.Background(), versionPatience)
-	defer cancel()
-	cmd := exec.CommandContext(ctx, nodeJS, "--version")
-	cmd.Env = []string{}
-	said, err := cmd.Output()
-	if err != nil {
-		return nil, err
-	}
-	return semver.NewVersion(strings.TrimSpace(string(said)))
 }
 
 // Inspect has guests wait for a debugger at addr. It returns the variable by which they withhold calls once they are marked as sealed.

@@ -24,7 +24,7 @@ func fakeNodeJS(t *testing.T, version string) string {
 func prepare(t *testing.T, wanted string, path ...string) (*Program, error) {
 	t.Setenv("PATH", strings.Join(path, ":"))
 	file := filepath.Join(t.TempDir(), "program")
-	testkit.Must(0, os.WriteFile(file, testkit.Must(bundle.Pack(wanted, []byte("script"), nil)), 0o600))
+	testkit.Must(0, os.WriteFile(file, testkit.Must(bundle.Pack(bundle.Contents{NodeJS: wanted, Script: []byte("script")})), 0o600))
 	return Prepare(file, t.TempDir(), launch.Limits{})
 }
 

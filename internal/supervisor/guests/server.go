@@ -115,6 +115,7 @@ func (s *Server) confine(cmd *exec.Cmd) (answer func(), _ error) {
 	limits.StackBytes = stackBytes
 	// A Node.js that is not the system's has its shared libraries beside its own folder.
 	limits.Code = []string{s.codeDir(), filepath.Join(filepath.Dir(s.NodeJS), "..", "lib")}
+	limits.Files = s.Files
 	// OpenSSL fails if it may not read its settings.
 	cmd.Env, cmd.SysProcAttr = append(cmd.Env, "OPENSSL_CONF="+os.DevNull), proc.Tied(syscall.SIGKILL)
 	if s.Watcher != nil {

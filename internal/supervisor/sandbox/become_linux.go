@@ -28,7 +28,7 @@ func become(p plan) error {
 	}{
 		{"lower the priority", func() error { return yield(p.Limits) }},
 		{"drop privileges", dropPrivileges},
-		{"restrict files with Landlock", func() error { return restrictFiles(p.Path, p.Dir, p.Code, p.WatcherFD != 0) }},
+		{"restrict files with Landlock", func() error { return restrictFiles(p.Path, p.Dir, p.Limits, p.WatcherFD != 0) }},
 		{"set limits", func() error { return setLimits(p.Limits) }},
 		{"filter system calls with seccomp", func() error { return restrictCalls(p.WatcherFD) }},
 	} {

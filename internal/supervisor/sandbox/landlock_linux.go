@@ -43,7 +43,7 @@ var resolverFiles = []string{"/etc/resolv.conf", "/etc/hosts", "/etc/nsswitch.co
 
 // restrictFiles confines the calling thread. Landlock also keeps it out of other processes' memory.
 // A watched program may connect for as long as its watcher allows.
-func restrictFiles(program, dir string, code []string, watched bool) error {
+func restrictFiles(program, dir string, limits Limits, watched bool) error {
 	version, _, errno := unix.Syscall(unix.SYS_LANDLOCK_CREATE_RULESET, 0, 0, unix.LANDLOCK_CREATE_RULESET_VERSION)
 	if errno != 0 {
 		return fmt.Errorf("the kernel lacks it or has it turned off (%w)", errno)
@@ -77,8 +77,13 @@ func restrictFiles(program, dir string, code []string, watched bool) error {
 			}
 		}
 	}
-	for _, path := range code {
+	for _, path := range limits.Code {
 		if err := allow(ruleset, path, runFile); err != nil && !errors.Is(err, os.ErrNotExist) {
+			return err
+		}
+	}
+	if limits.Files != "" {
+		if err := allow(ruleset, limits.Files, runFile|readTree); err != nil {
 			return err
 		}
 	}

@@ -35,6 +35,8 @@ type Limits struct {
 	StackBytes uint64
 	// Code has further folders that the program may read and load, if they exist.
 	Code []string
+	// Files, unless empty, is such a folder that it may also list.
+	Files string
 	// KeepPriority leaves the program its parent's claim on the processors. Otherwise it gets about a tenth of that.
 	KeepPriority bool
 }

@@ -41,11 +41,14 @@ So on that machine the target is met only just, and only when its load is lower.
 | A deleted vector and its columns stayed in the index, and so in exports. | [The cleaning](deleted-words.md) compacts each list that has one. |
 | An index's new entries are in memory when the cell's size is checked. | They are flushed first, near the limit. |
 | The module does not claim its own tables, so a restore and a comparison took their layout for the app's data. | Both read the virtual table's rows. |
-| With `quantizer: "bq"` and `distance: "cos"`, a search found nothing, and `integrity_check` failed on a fresh index. | It is a known issue, and the manual uses neither. |
+| With `quantizer: "bq"` and `distance: "cos"`, a search found nothing, and `integrity_check` failed on a fresh index. | It is refused: see below. |
 
 Savepoints needed nothing: `TestVectorSearchFindsWhatAScanDoes` undoes inserts, deletions and rebuilds at random, in five kinds of index on one connection.
 
 **Cleaning.** A rebuild would take 20 s in one transaction. Zeroing the entries would need four layouts of codes, and those of the columns. Instead a step overstates a list's count of deleted entries, and updates one live row to itself,
 so that `vec1` compacts the list. That relies on the list's 12 bytes of header, and a test fails if they change.
+
+**Bits by cosine.** Of 24 combinations of quantizer, distance, buckets and residuals, the three with `bq` and `cos` failed `integrity_check`. Reading the options of `vec1_train` would miss a bound value, and a model that was trained elsewhere.
+So the saved model's head is read after each statement of a session that has written one, and the transaction fails. The head's layout was worked out from those 24 models, and `TestAnIndexOfBitsByCosineIsRefused` fails if it changes.
 
 **Loading.** Registering the module takes 25 µs of the 820 that a connection takes to open. A connection registers it only once a schema or a statement has the text `vec1`, or for a file whose schema is unknown.

@@ -37,6 +37,8 @@ type policy struct {
 	optionTables []string
 	// appDDL says that the app's code has compiled such a statement, and madeVirtualTable that the session may have made one.
 	appDDL, madeVirtualTable bool
+	// wroteModel says that the session may have given a vector table a model.
+	wroteModel bool
 	// migration, if set, is told what a migration's statements do.
 	migration *migrationWatch
 	// namedUserVersion says that the app has compiled that pragma, which also taints the connection.
@@ -81,6 +83,7 @@ func (p *policy) authorize(action sqlite3.AuthorizerActionCode, first, second, s
 		p.fills = append(p.fills, first)
 	}
 	p.madeVirtualTable = p.madeVirtualTable || action == sqlite3.AUTH_CREATE_VTABLE
+	p.wroteModel = p.wroteModel || writesModel(action, first)
 	if p.migration != nil {
 		p.migration.see(action, first, second)
 	}

@@ -26,6 +26,40 @@ func trainsVectors(action sqlite3.AuthorizerActionCode, function string) bool {
 	return action == sqlite3.AUTH_FUNCTION && strings.EqualFold(function, "vec1_train")
 }
 
+const modelSuffix = "_model"
+
+// writesModel picks out the statement by which a rebuild saves its model. A session compiles that anew, as it parses the schema.
+func writesModel(action sqlite3.AuthorizerActionCode, table string) bool {
+	return (action == sqlite3.AUTH_INSERT || action == sqlite3.AUTH_UPDATE) && strings.HasSuffix(table, modelSuffix)
+}
+
+var errUnsoundModel = errors.New(`a vector index with quantizer "bq" and distance "cos" would miss its neighbours: scale the vectors to length 1, and use distance "l2"`)
+
+// isUnsound reads a model's head, of big-endian words. The second has its flags, and the sixth its distance.
+// vec1 0.8 gives such an index other bits than it looks for.
+func isUnsound(model []byte) bool {
+	const bits, cosine = 0x08, 2
+	return len(model) >= 24 && binary.BigEndian.Uint32(model[4:])&bits != 0 && binary.BigEndian.Uint32(model[20:]) == cosine
+}
+
+// checkModels fails a session that has given a table an unsound model, wherever that was trained. It needs mu.
+func (s *Session) checkModels(c *conn) error {
+	if !c.policy.wroteModel || !c.hasVectors {
+		return nil
+	}
+	c.policy.restricted = false
+	tables, err := c.vectorTables()
+	for _, name := range tables {
+		err = cmp.Or(err, c.runOnVirtual(`SELECT substr(val, 1, 24) FROM main.`+sqlite3.QuoteIdentifier(name+modelSuffix), func(row *sqlite3.Stmt) bool {
+			if isUnsound(row.ColumnRawBlob(0)) {
+				s.failure = errUnsoundModel
+			}
+			return true
+		}))
+	}
+	return cmp.Or(s.failure, err)
+}
+
 // loadVectors gives the connection the module, which only apps that name it pay for.
 func (c *conn) loadVectors() error {
 	if c.hasVectors {
@@ -65,7 +99,7 @@ func (c *conn) vectorTables() (names []string, err error) {
 }
 
 // A vector table's rows are in the tables with vectorData, in a layout that depends on the order of the writes. Those with vectorSettings say how it is indexed.
-var vectorData, vectorSettings = []string{"_base", "_idx", "_meta"}, []string{optionsSuffix, "_model"}
+var vectorData, vectorSettings = []string{"_base", "_idx", "_meta"}, []string{optionsSuffix, modelSuffix}
 
 // readVectorsByRows replaces the tables that hold each vector table's rows with that table itself.
 func (c *conn) readVectorsByRows(sets map[string]valueSet) error {

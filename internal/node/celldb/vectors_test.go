@@ -182,3 +182,32 @@ func TestOnlyWhoNamesVec1LoadsIt(t *testing.T) {
 		}
 	}
 }
+
+func TestAnIndexOfBitsByCosineIsRefused(t *testing.T) {
+	t.Parallel()
+	p, c := newVectorPool(t), vectorCell("flat")
+	training := func(options string) string { return `(SELECT vec1_train(vector, '{` + options + `}') FROM seeds)` }
+	rebuild := func(model string) string { return `INSERT INTO v (cmd, arg) VALUES ('rebuild', ` + model + `)` }
+	const unsound = `quantizer: "bq", distance: "cos"`
+	c.run(p, adding(1, 50), `CREATE TABLE kept AS SELECT `+training(unsound+", nbucket: 2")+` AS model`)
+	for _, script := range [][]string{
+		{rebuild(training(unsound))},
+		{rebuild(`(SELECT model FROM kept)`)},
+		{rebuilding("bits"), rebuild(training(unsound))},
+	} {
+		if got := c.run(p, script...); !strings.Contains(got, errUnsoundModel.Error()) {
+			t.Errorf("%.80q: %s", script, got)
+		}
+		expectSound(t, p, &c)
+	}
+	migrated := cell{file: c.file, migrations: append(c.migrations, rebuild(training(unsound)))}
+	if got := migrated.run(p, `SELECT 1`); !strings.Contains(got, errUnsoundModel.Error()) {
+		t.Errorf("a migration: %s", got)
+	}
+	for _, options := range []string{`quantizer: "bq", distance: "l2"`, `codesize: 8, distance: "cos"`} {
+		if got := c.run(p, rebuild(training(options))); !strings.HasPrefix(got, "id ") || strings.Contains(got, "|") {
+			t.Errorf("%s: %s", options, got)
+		}
+		expectSound(t, p, &c)
+	}
+}

@@ -63,7 +63,7 @@ func TestAnAppThatCannotBeBundledSaysWhy(t *testing.T) {
 
 func TestAPackageWhosePartsReachNoHostIsRefusedWithTheLineToAdd(t *testing.T) {
 	dir := appWith(t, map[string]string{
-		"src/index.ts":                           `import "@img/fast"; import "tokens"; import "plain"; import "fonts"; import "hash"; import "given"; import "given/given.wasm"; export default {};`,
+		"src/index.ts":                           `import "@img/fast"; import "tokens"; import "plain"; import "fonts"; import "hash"; import "given"; import bytes from "given/given.wasm"; export default { bytes };`,
 		"node_modules/@img/fast/index.js":        `require("./more.js");`,
 		"node_modules/@img/fast/more.js":         `console.log(1);`,
 		"node_modules/@img/fast/src/binding.gyp": `{}`,

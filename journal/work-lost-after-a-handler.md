@@ -18,6 +18,14 @@ It counts as a request too, since errors must never outnumber those.
 - Nor is the rest of a handler that threw or was broken off, as in a handoff, or of a rehearsal. That would blame sound apps for each move.
 
 In Go the same holds for each call of the library, `sluice.Tx` among them. A `*sql.Tx` that a goroutine got earlier is refused by `database/sql` itself, with `ErrTxDone`, and no driver hears of that.
-To hear of it, the node would have to keep each handler's `Tx`, with its goroutine and connection, open for good.
+No way of counting those uses exists while the library hands out a `*sql.Tx`. Each statement begins in `Tx.grabConn`, which returns before it calls any code but the caller's own context:
+
+| way | why it fails |
+| --- | --- |
+| keep the `Tx` open while the app has it | Its goroutine `awaitDone` keeps it reachable, so the collector can never say that the app has dropped it. Each handler would leak one. |
+| keep some open for a few seconds | It would see only a sample, and none of the calls that pass the handler's context, which has ended. |
+| hand out a type of Sluice's own | It breaks every app, and each library that takes a `*sql.Tx`. |
+
+The goroutine always gets an error, so the manual has this as a limit.
 
 **Tests.** `TestWorkThatIsLostAfterItsHandlerCountsAsAnError` and `TestWorkThatAGoroutineLosesAfterItsHandlerCountsAsAnError`.

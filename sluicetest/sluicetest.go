@@ -2,7 +2,7 @@
 //
 // A [Fleet] is a real gateway and a real node on loopback, over a store in memory.
 // So requests, migrations, timers, WebSockets and limits behave as in production,
-// and a test can roll out a new release or crash the node while its clients stay connected.
+// and a test can advance the clock, roll out a new release or crash the node while its clients stay connected.
 package sluicetest
 
 import (
@@ -18,7 +18,9 @@ import (
 	"net/http/httptest"
 	"net/http/httputil"
 	"os"
+	"path/filepath"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -37,6 +39,7 @@ import (
 	"sluice.dev/sluice/internal/protocol/launch"
 	"sluice.dev/sluice/internal/protocol/lease"
 	"sluice.dev/sluice/internal/protocol/migration"
+	"sluice.dev/sluice/internal/protocol/testclock"
 )
 
 // name is the fleet's name and its ID.
@@ -61,8 +64,10 @@ type Fleet struct {
 	feedURL  string
 	consumer *consumer
 
-	mu       sync.Mutex
-	current  *process
+	mu      sync.Mutex
+	current *process
+	// nodes counts those that have not ended. One that has been replaced goes on while it has tasks.
+	nodes    atomic.Int64
 	started  int
 	releases int
 	// applied has the migrations of the releases that have held the cells.
@@ -106,6 +111,7 @@ func Start(app sluice.App, fleetFile string) (_ *Fleet, err error) {
 		store:    bucket.Within(whole, cluster.DataPrefix(name)),
 		config:   launch.Config{Fleet: name, Dir: dir, Credentials: settings.Credentials(cluster.Nodes(name)), Limits: file.Limits.Launch(), FixedTimes: true, FeedSecret: FeedSecret},
 	}
+	f.config.TestClock = filepath.Join(dir, "clock")
 	f.client = rpc.NewClient(f.config.Credentials)
 	f.consumer = startConsumer()
 	f.feedURL = cmp.Or(file.Feed.IfLocal().URL, f.consumer.URL)
@@ -118,7 +124,7 @@ func Start(app sluice.App, fleetFile string) (_ *Fleet, err error) {
 
 	described := fleet.Fleet{ID: name, Name: name, Releases: []fleet.Release{{Number: 1, Config: fleet.Config{Limits: file.Limits}}}}
 	_, err = record.Swap(f.ctx, record.Store{Bucket: whole, Clock: clock.System()}, fleet.Key(name), record.Record[fleet.Fleet]{}, described)
-	if err = errors.Join(err, lease.Provision(f.ctx, record.Store{Bucket: f.store, Clock: clock.System()}, 0)); err != nil {
+	if err = errors.Join(err, testclock.Write(f.config.TestClock, 0), lease.Provision(f.ctx, record.Store{Bucket: f.store, Clock: clock.System()}, 0)); err != nil {
 		return nil, err
 	}
 	if f.current, err = f.startNode(app, 1); err != nil {
@@ -181,7 +187,11 @@ func (f *Fleet) startNode(app sluice.App, release int) (*process, error) {
 	}
 	f.started++
 	config.Node = lease.Node{Name: fmt.Sprint("node-", f.started), Addr: listener.Addr().String(), Release: release}
-	kill := f.spawn(func(ctx context.Context) error { return node.Serve(ctx, goapp.App(app), config, f.store, listener) })
+	f.nodes.Add(1)
+	kill := f.spawn(func(ctx context.Context) error {
+		defer f.nodes.Add(-1)
+		return node.Serve(ctx, goapp.App(app), config, f.store, listener)
+	})
 	p := &process{control.Dial(f.client, config.Node.Addr), config.Node, app, kill}
 	_, err = p.Report(f.ctx, control.ReportOrder{Order: p.order(), FeedURL: &f.feedURL})
 	return p, err

@@ -47,14 +47,10 @@ func devCommand(g *globals) *cobra.Command {
 					return err
 				}
 				defer os.RemoveAll(o.Dir)
-				o.Listen = anyLocalPort
-				go func() {
-					defer stop()
-					_, _ = io.Copy(io.Discard, cmd.InOrStdin())
-				}()
+				o.Listen, o.Orders, o.Answers = anyLocalPort, cmd.InOrStdin(), cmd.OutOrStdout()
 			}
-			o.ReadFleetFile = func() (fleet.File, error) {
-				file, err := readDevFleetFile(cmd, o.App)
+			o.ReadFleetFile = func(app string) (fleet.File, error) {
+				file, err := readDevFleetFile(cmd, app)
 				file.Feed.URL = cmp.Or(feedURL, file.Feed.IfLocal().URL)
 				return file, err
 			}

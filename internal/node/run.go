@@ -33,6 +33,7 @@ import (
 	"sluice.dev/sluice/internal/protocol/launch"
 	"sluice.dev/sluice/internal/protocol/link"
 	"sluice.dev/sluice/internal/protocol/routes"
+	"sluice.dev/sluice/internal/protocol/testclock"
 )
 
 // drainTime is how long a node that has stopped waits for its last answers to leave.
@@ -62,6 +63,7 @@ func RunLoaded(load func(launch.Config) (app.Runtime, error)) error {
 	}
 	go hugepages.Merge(context.Background())
 	config.FeedSecret = os.Getenv(feed.SecretName)
+	config.TestClock = os.Getenv(testclock.Env)
 	blackbox.TraceCrashes(config.Dir)
 	var removeTempDir func()
 	config.TempDir, removeTempDir = formfiles.OwnTempDir(config.Dir)
@@ -105,6 +107,10 @@ func serve(ctx context.Context, runtime app.Runtime, config launch.Config, store
 	if err != nil {
 		return err
 	}
+	advancer, err := newAdvancer(config.TestClock, e.Time(), runtime)
+	if err != nil {
+		return err
+	}
 	n, err := New(runtime, e, config)
 	if err != nil {
 		return err
@@ -124,6 +130,7 @@ func serve(ctx context.Context, runtime app.Runtime, config launch.Config, store
 	}
 	n.Mount(mux)
 	config.MountKeys(mux)
+	advancer.mount(mux, n)
 	n.Kernel.Spans.Mount(ctx, mux, config.Node.Name)
 	if config.RollSocket != "" {
 		go n.answerRollCalls(ctx, config.RollSocket)

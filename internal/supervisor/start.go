@@ -25,6 +25,7 @@ import (
 	"sluice.dev/sluice/internal/protocol/host"
 	"sluice.dev/sluice/internal/protocol/launch"
 	"sluice.dev/sluice/internal/protocol/rekey"
+	"sluice.dev/sluice/internal/protocol/testclock"
 	"sluice.dev/sluice/internal/supervisor/guests"
 	"sluice.dev/sluice/internal/supervisor/parent"
 )
@@ -116,7 +117,7 @@ func (s *Supervisor) start(o host.StartOrder) (err error) {
 		return err
 	}
 	if !o.Confined {
-		o.Env = n.home.withOwnTempDir(o.Env)
+		o.Env = testclock.Named(n.home.withOwnTempDir(o.Env), s.config.TestClock)
 	}
 	if err := s.spawn(n, o, listener); err != nil {
 		if errors.Is(err, syscall.ENOEXEC) {
@@ -219,7 +220,7 @@ func (s *Supervisor) exec(n *node, o host.StartOrder, config, box *os.File, list
 	}
 	defer output.Close()
 	cmd := exec.Cmd{
-		Path: s.programs.path(n.Digest), Args: []string{commandPrefix + n.Node.Name}, Env: environment(n.Dir, o), Dir: n.Dir,
+		Path: s.programs.path(n.Digest), Args: []string{CommandOf(n.Node.Name)}, Env: environment(n.Dir, o), Dir: n.Dir,
 		Stdout: output, ExtraFiles: []*os.File{config, socket},
 	}
 	var keepsake parent.Keepsake
@@ -228,7 +229,7 @@ func (s *Supervisor) exec(n *node, o host.StartOrder, config, box *os.File, list
 		keepsake = parent.Keepsake{FD: launch.BoxFD, Path: filepath.Join(n.Dir, launch.BlackBoxFile)}
 	}
 	if n.Guests, err = guests.Prepare(cmd.Path, n.Dir, o.Config.Limits); err != nil {
-		return id, err
+		return id, fmt.Errorf("on %s, %w", s.config.Name, err)
 	}
 	if n.Guests != nil {
 		listener, err := guests.AsNode(&cmd, n.home.guests())
@@ -252,6 +253,9 @@ func (s *Supervisor) exec(n *node, o host.StartOrder, config, box *os.File, list
 		time.Sleep(5 * time.Millisecond)
 	}
 }
+
+// CommandOf returns the first argument of a node's process.
+func CommandOf(node string) string { return commandPrefix + node }
 
 // environment has nothing of the supervisor's own.
 func environment(dir string, o host.StartOrder) []string {

@@ -83,6 +83,8 @@ type Config struct {
 	// Observers follow each node. Traced says that one of them takes its spans.
 	Observers []Observer
 	Traced    bool
+	// TestClock, in a test kit's cluster, is the file of package testclock.
+	TestClock string
 }
 
 // Supervisor implements host.Host.

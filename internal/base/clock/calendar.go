@@ -39,6 +39,10 @@ type Calendar struct {
 	// lost is the most time that another machine has seen this one lose since the last CatchUp.
 	lost       atomic.Int64
 	storeClock func(context.Context) (Span, error)
+
+	// skipped and appSkips are from Skip.
+	skipped  atomic.Int64
+	appSkips atomic.Bool
 }
 
 // NewCalendar returns one that is not set. It logs when another clock begins or ceases to differ from it.
@@ -93,13 +97,31 @@ func (c *Calendar) Tell() Reading {
 // is the wall clock, unless that is over Tolerance ahead of the cluster's.
 func (c *Calendar) ForTimers() time.Time {
 	wall := c.wall()
-	return c.current().forTimers(wall)
+	return c.current().forTimers(wall).Add(time.Duration(c.skipped.Load()))
+}
+
+// Skip puts ForTimers so far ahead, for an app's test. appSkips says whether the clock that the app reads is as far ahead.
+func (c *Calendar) Skip(ahead time.Duration, appSkips bool) {
+	c.appSkips.Store(appSkips)
+	c.skipped.Store(int64(ahead))
+}
+
+// Unskipped is for the timer of upkeep that waits for real time to pass. After a Skip it puts that off for good, since the timer would
+// find nothing to do, be set again, and stop a test's clock at every turn.
+func (c *Calendar) Unskipped(at time.Time) time.Time {
+	if c.skipped.Load() == 0 {
+		return at
+	}
+	return at.AddDate(200, 0, 0)
 }
 
 // Meant puts a time that the app gives on the timers' clock. One that the app has worked out from time.Now, which its monotonic
 // reading shows, is as wrong as the wall clock. Any other is a date, and stays as it is.
 // A wall clock that seems wrong may only have counted a pause, so Meant can wait for CatchUp.
 func (c *Calendar) Meant(ctx context.Context, at time.Time) (time.Time, error) {
+	if !c.appSkips.Load() {
+		at = at.Add(time.Duration(c.skipped.Load()))
+	}
 	if isDate := at == at.Round(0); isDate { //nolint:staticcheck // Only == compares monotonic readings.
 		return at, nil
 	}

@@ -19,6 +19,7 @@ import (
 	"sluice.dev/sluice/internal/controller/admin"
 	"sluice.dev/sluice/internal/protocol/cluster"
 	"sluice.dev/sluice/internal/protocol/fleet"
+	"sluice.dev/sluice/internal/protocol/testclock"
 )
 
 // Options describe a run.
@@ -27,9 +28,12 @@ type Options struct {
 	App, Dir string
 	Listen   string
 	// ReadFleetFile is called before each deploy.
-	ReadFleetFile func() (fleet.File, error)
+	ReadFleetFile func(app string) (fleet.File, error)
 	// Once deploys only the source as it is now, and fails if that does.
 	Once bool
+	// Orders and Answers, if Once is set, are a test kit's lines of JSON. The run ends with the orders.
+	Orders  io.Reader
+	Answers io.Writer
 	// Log takes what deploys and the app print.
 	Log *os.File
 	// Live is called when the first release serves.
@@ -48,15 +52,22 @@ type run struct {
 	Fleet
 	// children has the commands that run until the context ends.
 	children sync.WaitGroup
+	// former has the nodes that a test kit has deployed over.
+	former []string
+	admin  *admin.Client
 }
 
 var errClusterEnded = errors.New("the cluster has stopped")
 
 // Run returns once ctx has ended, and leaves no process behind.
 func Run(ctx context.Context, o Options) error {
-	file, err := o.ReadFleetFile()
+	file, err := o.ReadFleetFile(o.App)
 	if err != nil {
 		return err
+	}
+	var orders <-chan order
+	if o.Once {
+		ctx, orders = readOrders(ctx, o.Orders)
 	}
 	r := &run{Options: o, Fleet: Fleet{Name: file.Name, ContextFile: filepath.Join(o.Dir, "context.json")}}
 	running, stop := context.WithCancel(ctx)
@@ -64,7 +75,11 @@ func Run(ctx context.Context, o Options) error {
 	defer stop()
 	if err = r.startCluster(running, stop); err == nil {
 		defer os.Remove(r.ContextFile) // Otherwise it would hide that of another cluster in the folder.
-		err = r.deployEachChange(running)
+		if r.Once {
+			err = r.serveKit(running, orders)
+		} else {
+			err = r.deployEachChange(running)
+		}
 	}
 	if ctx.Err() != nil {
 		return nil
@@ -84,6 +99,7 @@ func (r *run) startCluster(ctx context.Context, ended func()) error {
 	cmd := r.command(ctx, "up", "--dir", r.Dir, "--listen", r.Listen, "--json")
 	if r.Once {
 		cmd.Args = append(cmd.Args, "--hosts", "1")
+		cmd.Env = append(os.Environ(), testclock.Env+"="+r.clockFile())
 	}
 	said, stdout := io.Pipe()
 	cmd.Stdout = stdout
@@ -103,15 +119,12 @@ func (r *run) startCluster(ctx context.Context, ended func()) error {
 func (r *run) deployEachChange(ctx context.Context) error {
 	for live := false; ctx.Err() == nil; {
 		current := r.untilChange(ctx)
-		switch err := r.deploy(current); {
-		case err != nil && r.Once:
-			return err
+		switch err := r.deploy(current, r.App, "--wait"); {
 		case err != nil && current.Err() == nil:
 			fmt.Fprintf(r.Log, "sluice: %v. It is tried again at the next change.\n", err)
 		case err == nil && !live:
 			live = true
-			r.children.Go(func() { _ = r.command(ctx, "logs", r.Name, "--follow").Run() }) // The app runs without it.
-			if err := r.Live(r.Fleet); err != nil {
+			if err := r.announce(ctx); err != nil {
 				return err
 			}
 		}
@@ -120,11 +133,13 @@ func (r *run) deployEachChange(ctx context.Context) error {
 	return errClusterEnded
 }
 
+func (r *run) announce(ctx context.Context) error {
+	r.children.Go(func() { _ = r.command(ctx, "logs", r.Name, "--follow").Run() }) // The app runs without it.
+	return r.Live(r.Fleet)
+}
+
 // untilChange returns a context that ends at the next save. So a save does not wait for the verdict on the one before.
 func (r *run) untilChange(ctx context.Context) context.Context {
-	if r.Once {
-		return ctx
-	}
 	current, outdate := context.WithCancel(ctx)
 	deployed := fingerprint(r.App)
 	r.children.Go(func() {
@@ -136,8 +151,8 @@ func (r *run) untilChange(ctx context.Context) context.Context {
 
 // deploy applies the fleet file, but with one node and a rollout that does not wait, and then releases the app.
 // The settings go to the live program, since one that has failed would refuse them, and so keep its own fix out.
-func (r *run) deploy(ctx context.Context) error {
-	file, err := r.ReadFleetFile()
+func (r *run) deploy(ctx context.Context, app string, flags ...string) error {
+	file, err := r.ReadFleetFile(app)
 	if err != nil {
 		return err
 	}
@@ -147,7 +162,7 @@ func (r *run) deploy(ctx context.Context) error {
 	if _, err := admin.Apply.Call(ctx, admin.NewClient(r.Cluster), admin.NewChange(file.Name, file).Under(fleet.Order{On: fleet.OnLive})); err != nil {
 		return err
 	}
-	if r.command(ctx, "deploy", r.Name, r.App, "--wait").Run() != nil {
+	if r.command(ctx, append([]string{"deploy", r.Name, app}, flags...)...).Run() != nil {
 		return errors.New("the app was not released")
 	}
 	return nil

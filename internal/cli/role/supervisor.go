@@ -5,6 +5,7 @@ import (
 	"context"
 	"crypto/rand"
 	"log/slog"
+	"os"
 	"os/signal"
 	"syscall"
 	"time"
@@ -16,6 +17,7 @@ import (
 	"sluice.dev/sluice/internal/engine/nodelog"
 	"sluice.dev/sluice/internal/protocol/cluster"
 	"sluice.dev/sluice/internal/protocol/rekey"
+	"sluice.dev/sluice/internal/protocol/testclock"
 	"sluice.dev/sluice/internal/relay"
 	"sluice.dev/sluice/internal/supervisor"
 	"sluice.dev/sluice/internal/supervisor/collect"
@@ -76,7 +78,7 @@ func (s Supervisor) Run(ctx context.Context, c Common) error {
 			Bucket: p.store.Bucket, Uncapped: uncapped, Keys: p.cluster.Store.Keys, Proxies: p.cluster.Store.Proxies, Peers: rpc.NewClient(p.cluster.Credentials(cluster.Peers)),
 			Inside: p.cluster.Perimeter(p.store, p.self, cluster.SystemResolve).Inside, Resolve: cluster.SystemResolve,
 			Cluster: &p.cluster, OnPurge: lanes.Forget,
-			Observers: s.observers(p, traces), Traced: traces != nil,
+			Observers: s.observers(p, traces), Traced: traces != nil, TestClock: os.Getenv(testclock.Env),
 		})
 		if err != nil {
 			return err

@@ -60,7 +60,7 @@ func (k Kept) due(c *kernel.Call) int64 {
 	if k.second == 0 {
 		return k.until
 	}
-	return time.Unix(k.second, 0).Add(c.Calendar.Offset()).UnixMilli()
+	return c.Calendar.Unskipped(time.Unix(k.second, 0).Add(c.Calendar.Offset())).UnixMilli()
 }
 
 // tidy removes the letters whose time has come. It is given the timers' time.

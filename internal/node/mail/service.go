@@ -54,6 +54,13 @@ func NewService(k *kernel.Live, post *Post, sender *delivery.Sender, holds *hold
 // Counts returns how many letters have been delivered, and how many tries have failed.
 func (s *Service) Counts() (delivered, failed uint64) { return s.delivered.Load(), s.failed.Load() }
 
+// Working reports whether any cell's letters are on their way.
+func (s *Service) Working() bool {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return len(s.carriers) > 0
+}
+
 // Committed has the letters that a transaction has left delivered.
 func (s *Service) Committed(c *kernel.Call) {
 	if kernel.StateIfAny[hasWork](c) != nil {

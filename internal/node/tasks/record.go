@@ -54,7 +54,7 @@ func (r *Roster) Fire(c *kernel.Call, timer timerdb.Timer) error {
 
 // check gives the task up unless it may be alive.
 func (r *Roster) check(c *kernel.Call, t taskdb.Record) error {
-	if next, alive := r.Watch(c, t.ID); alive {
+	if next, alive := r.Watch(c, t.ID); alive && (!r.Impatient || !r.HasExited(t.ID)) {
 		return saveFor(c, t, next)
 	}
 	t.Result.State = taskdb.Lost

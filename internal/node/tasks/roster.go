@@ -17,6 +17,8 @@ type Roster struct {
 	Beacon  heartbeat.Beacon
 	// Keeper has the records of kept tasks. It is set before the first begins.
 	Keeper Keeper
+	// Impatient, in a test kit, gives up any task of a node that has exited. The wait for its silence is in real time, which a kit cannot skip.
+	Impatient bool
 
 	mu    sync.Mutex
 	cells map[string]*cellTasks
@@ -84,6 +86,20 @@ func (r *Roster) Count() int {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	return r.total
+}
+
+// Working reports whether it has any task but detached requests.
+func (r *Roster) Working() bool {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	for _, tasks := range r.cells {
+		for _, t := range tasks.byTimer {
+			if t.work != nil {
+				return true
+			}
+		}
+	}
+	return false
 }
 
 // Oldest returns the age of the oldest task, which is above zero if there is any.

@@ -33,7 +33,9 @@ func (a *Arrivals) Greet() {
 	}
 	since := a.looked
 	a.gains, a.looked = gains, k.Clock.Now()
+	l.begun.Add(1)
 	go func() {
+		defer l.ended.Add(1)
 		now := k.Calendar.ForTimers()
 		urgent, soon := k.Engine.Due(now.Add(mostAfterRefusal).UnixMilli()), k.Engine.Due(now.Add(Retry.Most).UnixMilli())
 		// A node of 0.5.0 takes the time of timerdb.Runs as it is stored.

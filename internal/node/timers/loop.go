@@ -40,6 +40,8 @@ type Loop struct {
 	gains atomic.Uint64
 	// overQuota is when the storage quota last refused a timer's transaction.
 	overQuota atomic.Pointer[time.Time]
+	// begun and ended count firings and greetings.
+	begun, ended atomic.Uint64
 }
 
 // NewLoop returns one that does nothing until Run is called.
@@ -89,6 +91,12 @@ func (l *Loop) OverQuota() bool {
 	return last != nil && time.Since(*last) < refusalLasts
 }
 
+// Activity returns how many firings and greetings have ended, and whether any is under way.
+func (l *Loop) Activity() (ended uint64, underWay bool) {
+	ended = l.ended.Load()
+	return ended, l.begun.Load() != ended
+}
+
 // awaitShortBacklog returns once another cell's timers would not only lengthen the node's backlog, or the node has stopped.
 func (l *Loop) awaitShortBacklog(underWay *atomic.Int64) {
 	for underWay.Load() >= maxQueued && l.kernel.Scheduler.Backlog() >= maxQueued {
@@ -128,6 +136,8 @@ func (l *Loop) FireOne(cell string) { _, _, _ = l.fireNext(cell) }
 
 // fireNext runs a cell's first timer, and reports whether that was due. One whose refusal may last is postponed in the same turn.
 func (l *Loop) fireNext(cell string) (bool, engine.Proof, error) {
+	l.begun.Add(1)
+	defer l.ended.Add(1)
 	ctx, arrived := l.kernel.Context(), time.Now()
 	turn, err := l.kernel.Scheduler.Enter(ctx, sched.Timer, cell, 0)
 	if err != nil {

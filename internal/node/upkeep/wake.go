@@ -46,7 +46,9 @@ func Sweep(c *kernel.Call) (wake int64, _ error) {
 }
 
 // SweepDue is when a cell with a heavy backlog is next swept, in Unix milliseconds.
-func SweepDue(c *kernel.Call) int64 { return c.Calendar.ForTimers().Add(SweepEvery).UnixMilli() }
+func SweepDue(c *kernel.Call) int64 {
+	return c.Calendar.Unskipped(c.Calendar.ForTimers().Add(SweepEvery)).UnixMilli()
+}
 
 // RemnantWake is when a remnant is next looked at, given its first timer, which can only be a purge's.
 func RemnantWake(c *kernel.Call, timer int64) int64 {

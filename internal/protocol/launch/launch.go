@@ -41,6 +41,8 @@ type Config struct {
 	TempDir string `json:"-"`
 	// FeedSecret signs the feed's POSTs. The node fills it in from its environment.
 	FeedSecret string `json:"-"`
+	// TestClock, for a test kit's node only, is the file of package testclock. The node fills it in from its environment.
+	TestClock string `json:"-"`
 	// Store reaches the fleet's prefix and nothing else.
 	Store bucket.Config `json:"store"`
 	// StorePins, if there are any, take the place of Store.Pin.

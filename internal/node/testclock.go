@@ -58,7 +58,7 @@ func (a *advancer) advance(ctx context.Context, millis int64) error {
 			return err
 		}
 		now := a.calendar.ForTimers().UnixMilli()
-		step := int64(sort.Search(int(millis), func(i int) bool { return len(a.node.Engine.Due(now+int64(i))) > 0 }))
+		step := int64(sort.Search(int(millis), func(i int) bool { return len(a.node.Due(now+int64(i))) > 0 }))
 		ahead := a.ahead + time.Duration(step)*time.Millisecond
 		if err := testclock.Write(a.file, ahead); err != nil {
 			return err
@@ -88,7 +88,7 @@ func (a *advancer) settle(ctx context.Context) error {
 	return context.Cause(ctx)
 }
 
-func (a *advancer) due() []string { return a.node.Engine.Due(a.calendar.ForTimers().UnixMilli()) }
+func (a *advancer) due() []string { return a.node.Due(a.calendar.ForTimers().UnixMilli()) }
 
 func (a *advancer) ended() uint64 {
 	firings, _ := a.node.Timers.Activity()

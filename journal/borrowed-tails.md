@@ -108,3 +108,19 @@ With 16 nodes, 8 hosts, one gateway and a place for each role, a rollback made 7
 A start keeps its three rejected PUTs too. A node makes 8 PUTs that land and 2 DELETEs. With those three, and four writes for proofs, that is 17.
 
 That run's rollback stood for 12 s at `logs_keeping_up`, and wrote 7,712 packs, as if 120 givers had given up on their heirs' uploads of 7 GB. We expect loans to end that, and changed no patience.
+
+## What a tester found
+
+A model that had not written loans read the code against the rules, and tried it on real processes, on a shared machine, in one run each. It found no lost write, no second writer and no object that was never freed.
+
+| tried | outcome |
+| --- | --- |
+| 34 rollouts and rollbacks in a row under recorded traffic, up to 15 loans deep. In 20 the giver, the heir or both were killed or paused once the heir's record had its loans, 6 of those before the will. | 34,843 requests fit the promises, read back from the store alone. Every tail object that was left had a record that named it. |
+| A fleet's restore between rollouts, then every host wiped | Every cell was right. |
+| A lent object is lost while the hosts are down | The status named it, and `fleet repair` ended that. |
+| A purge of a cell that was only in a loan, beside rollouts and a killed node | Its bytes were nowhere. |
+| A program of 0.5.0 is deployed as two borrowers are killed. Later a supervisor of 0.5.0 returns. | 7,804 requests fit, and none failed. |
+| `store move` with 12 loans | All 797 acknowledged writes were there. |
+| Fresh seeds: 160 of `Successions`, 110 of `Inherited` | They passed. |
+
+Splits beside loans were tried only in the simulation. `TestAWillWritesNoPackAndSwapsNoLease` now demands that a giver leaves exactly what is borrowed, which is as strict as before. The four mutants of wills that were anchored anew are still found out.

@@ -61,3 +61,20 @@ A rollout's trace now says how many requests were rehearsed, and for how long ea
 | Begin only on an idle reading. | Not built. Holders' pulses are not in step, so the first would keep the last from ever seeing one. |
 | End the trials beyond the budget after 2.5 s, or once nine holders in ten have finished. | Not built. Either tries less than before in some fleet. |
 | Only spread, and batch. | It has most of the gain in time, but brings the bursts to all hosts, where they would starve the comparison's sets. |
+| Give each of 16 sets a quarter of the time for probes and weighing, which is up to 450 ms each. | Not built. Every set would get to the same first routes, so fewer would be covered than by four. |
+
+## On real processes
+
+These ran on a machine whose load was 180 to 440 on 32 cores. So each host's reading was fixed at 30% in a copy of the source, or all of this would have been off. They give counts, and no times.
+
+| run | before | after |
+| --- | --- | --- |
+| Requests rehearsed, with 20 nodes on 5 hosts at 1,500 a second. Before has only the pacing and batches turned off. | 4,290, 4,388 | 4,666, 4,710 |
+| Six bad releases of `develop` and a harmless one, once each, with 10 nodes on 5 hosts | 4 stopped by the rehearsal, 2 held, 1 passed | the same for each |
+
+**It has not run at full size.** The pacing has met real readings of a host in no run. The comparison may now be last: a set needs 1.1 s for its trials, after its start and besides probes and weighing.
+
+## `strict-postcode`
+
+Time would not buy [that release](fewer-trials.md) more samples. Its corpus runs on a small fleet, which saves none. And its route is rare: about one visit in forty adds an address,
+so four to six samples are probably most of what a fleet had served in its first seconds. With 10 nodes at 400 requests a second, the two runs above compared 10 and 8, and held it.

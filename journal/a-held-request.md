@@ -20,7 +20,7 @@ The four store processes were 0 to 10% busy before a rollback, and 50 to 80% in 
 A mark takes 22 ms on a quiet store. Every other write of the fleet goes through the same processes, which fits a p99 of 170 to 205 ms. Held requests alone are too few for that.
 
 Of the second rollback's requests, 6,200 were proofs and probes, 1,440 listed a giver's log and tails, and 2,280 read its log, mostly to open connections. 3ba5ab62 removes most of each, and the link's proof with them.
-So the next thing is to time that commit.
+With it, on machines that were robbed more, three rollbacks had a p99.9 of 248, 234 and 422 ms, and took 3.7 to 4.0 s.
 
 The host with the busiest cells was also 80 to 100% busy for the whole of both rollbacks that we looked at, against 40 to 60% before. It starts nine successors like any other. The run has no waits by host, so its share of the slowest is not known.
 

@@ -16,7 +16,7 @@ That run's samples of each process, ten a second, say what it waited for. This i
 1. **The trials fell on 12 hosts of 20.** The first successors were those of the busiest nodes, so a host had none to five. And holders were dealt out once most successors were up, so those of a host that was a little late, like host 0, stood nearly unused.
    Hosts with one successor in use were done after 1.8 to 3.4 s, and those with four after 3.3 to 5.1.
 2. **Those hosts worked in bursts.** An idle reading let all holders try all that they had. The next reading was busy, and stopped them all. So a host was about 90% busy for one pulse, and 30% for one or two.
-3. **The comparison was not last.** Its sealed processes used 12 to 15 core-seconds in all, and their last bursts of work were within 2.5 s. Their samples have gaps, so its end is not known well.
+3. **The comparison was probably not last.** Its sealed processes used 12 to 15 core-seconds in all, and their last bursts of work were within 2.5 s. Their samples have gaps, so its end is not known well.
 
 ## The limit
 
@@ -72,7 +72,29 @@ These ran on a machine whose load was 180 to 440 on 32 cores. So each host's rea
 | Requests rehearsed, with 20 nodes on 5 hosts at 1,500 a second. Before has only the pacing and batches turned off. | 4,290, 4,388 | 4,666, 4,710 |
 | Six bad releases of `develop` and a harmless one, once each, with 10 nodes on 5 hosts | 4 stopped by the rehearsal, 2 held, 1 passed | the same for each |
 
-**It has not run at full size.** The pacing has met real readings of a host in no run. The comparison may now be last: a set needs 1.1 s for its trials, after its start and besides probes and weighing.
+## At full size
+
+**The rehearsal was no shorter.** 0fc997af ran on other machines than 73412d91, and those were robbed more. Quiet hosts are those that lost at most 10% of their time to other tenants.
+
+| three rollouts each | 73412d91 | 0fc997af |
+| --- | --- | --- |
+| the rehearsal, s | 5.13, 4.25, 4.71 | 4.48, 4.97, 6.08 |
+| the comparison's end, s | not traced | 3.0, 3.0, 3.7 |
+| requests rehearsed | not traced | 99,979, 95,702, 92,181 |
+| the worst host lost, % | 9, 10, 35 | 36, 44, 42 |
+| quiet hosts | 20, 20, 17 | 14, 10, 12 |
+| the last work of a successor on one of those, s | 5.1, 4.0, 4.4 | 3.3, 2.8, 6.0 |
+| a quiet host's time over 85% busy, after the starts, s | 0.32, 0.30, 0.26 | 0.04, 0, 0 |
+| p99.9 in the rehearsal (just before), ms | 151 (135), 160 (96), 145 (120) | 118 (98), 136 (136), 163 (266) |
+
+Every host had two or three successors, and the bursts have gone. Quiet hosts finished 1 to 2 s sooner in two runs. In the third their load fell as early, but five had a little work after 5 s, which we have not explained.
+That is why the change stays. No run shows that it shortens a rollout, or that as many requests are tried at this size.
+
+**The wait has moved to the robbed hosts.** After 3.5 s the status named 1, 27 and 15 holders, and a second later none, 4 and 1. It does not say where they were. But stolen time counts as taken, so two or three hosts were at or near busy
+throughout, and a busy host's holders are not hurried. They take up to 5 s for some nine cells each. And a host that is robbed of a fifth has little spare time, so its successors worked until 3.3 to 4.4 s.
+
+The next thing to try is to hurry a busy holder's clock too, and to end its sampling once it has spent its budget, which is 34 trials. That was not built, since no run was left to judge it by.
+It could gain 1.5 to 2.4 s at most, and the comparison would then be last.
 
 ## `strict-postcode`
 

@@ -255,6 +255,7 @@ when it was written. [The manual](../README.md#documentation) describes the prod
 | [One handler must not stall a guest's other cells](guests-that-stall.md) |  |
 | [An answer that never ends](answers-that-never-end.md) | [detached requests](detached-requests.md) |
 | [Detached requests](detached-requests.md) |  |
+| [Routes and assets belong to a release](front-door.md) |  |
 | [What a request costs in TypeScript](cost-of-typescript.md) |  |
 | [A client for browsers, and an editor on Yjs](client-and-pad.md) |  |
 

@@ -40,16 +40,19 @@ func readInput(cmd *cobra.Command, path string, limit fleet.Bytes) ([]byte, erro
 }
 
 // shipping is the flags of a command that takes a PROGRAM.
-type shipping struct{ ldflags, message, from string }
+type shipping struct{ ldflags, message, from, assetsDir string }
 
 func (p *shipping) addFlags(cmd *cobra.Command) {
 	cmd.Flags().StringVar(&p.ldflags, "ldflags", "", "linker `flags`, if PROGRAM is a Go package")
+	cmd.Flags().StringVar(&p.assetsDir, "assets", "", "the `folder` of static files, in place of the fleet file's assets.dir")
 	cmd.Flags().StringVarP(&p.message, "message", "m", "", "what the history says of the release (default: the program's package and commit)")
 }
 
 // shipped is a program that has been uploaded. Its digest and source are those of program.Program.
 type shipped struct {
 	digest, source, cause string
+	// assets is the digest of the archive that goes with it, if any.
+	assets string
 	// provenance is set for a program of another fleet.
 	provenance fleet.Provenance
 }
@@ -74,14 +77,21 @@ func (p *shipping) load(ctx context.Context, s session, source string) (program.
 	return program.OfBundle(built.Bundle, built.Label)
 }
 
-// ship checks a program and uploads it.
-func (p *shipping) ship(ctx context.Context, s session, source string) (shipped, error) {
+// ship checks a program and uploads it, with the assets that its fleet wants.
+func (p *shipping) ship(ctx context.Context, s session, source string, wanted fleet.Assets) (shipped, error) {
 	app, err := p.load(ctx, s, source)
 	if err != nil {
 		return shipped{}, badInput("%w", err)
 	}
 	defer app.Close()
-	return shipped{digest: app.Digest, source: app.Source, cause: cmp.Or(p.message, "deploy of "+app.Label)}, s.Upload(ctx, app)
+	assets, err := p.shipAssets(ctx, s, source, wanted)
+	if err != nil {
+		return shipped{}, err
+	}
+	if app.Source == app.Digest { // No commit says that the files are the same, so a key must tell them apart.
+		app.Source += assets
+	}
+	return shipped{digest: app.Digest, source: app.Source, assets: assets, cause: cmp.Or(p.message, "deploy of "+app.Label)}, s.Upload(ctx, app)
 }
 
 // noteOtherBuild says so if a key has made the receipt's release from an earlier build.
@@ -107,7 +117,8 @@ func deployCommand(g *globals) *cobra.Command {
 			return badInput("%w", err)
 		}
 		// A wrong name is found out before the build and the upload.
-		order, err := o.forProgram(ctx, s, args[0])
+		described, err := admin.Describe.Call(ctx, s.Client, admin.Ref{Fleet: args[0]})
+		order := o.stated(described.ID)
 		if isNotFound(err) {
 			return fmt.Errorf("%w: `sluice apply` creates one from its fleet file", err)
 		} else if err != nil {
@@ -116,11 +127,11 @@ func deployCommand(g *globals) *cobra.Command {
 		if wanted.Alongside, err = files.read(s.cmd); err != nil {
 			return err
 		}
-		app, err := ship.shipOrCopy(ctx, s, args[1:])
+		app, err := ship.shipOrCopy(ctx, s, args[1:], described.Assets)
 		if err != nil {
 			return err
 		}
-		wanted.Digest, wanted.Cause = app.digest, app.cause
+		wanted.Digest, wanted.Assets, wanted.Cause = app.digest, app.assets, app.cause
 		wanted.Commit, wanted.Link = cmp.Or(wanted.Commit, app.provenance.Commit), cmp.Or(wanted.Link, app.provenance.Link)
 		change := admin.NewChange(args[0], wanted).Under(order)
 		if dry {

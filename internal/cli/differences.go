@@ -155,7 +155,7 @@ func printDifferences(w io.Writer, c fleet.Comparison) {
 	rows := 0
 	printTable(w, "ROUTE\tPATH\tDIFFERENCE\tOLD\tNEW\tSAMPLES\tACCEPTED", c.Differences, func(d compare.Difference) []any {
 		rows++
-		return []any{d.Route, d.Path, d.Kind, d.Old, d.New, fmt.Sprintf("%d of %d", d.Samples, d.Compared), cmp.Or(textIf(rows > c.Unaccepted, "yes"), "no")}
+		return []any{d.Route, d.Path, d.Kind, d.Old, d.New, textIf(d.Kind != compare.OtherCell, fmt.Sprintf("%d of %d", d.Samples, d.Compared)), cmp.Or(textIf(rows > c.Unaccepted, "yes"), "no")}
 	})
 	if c.More > 0 {
 		fmt.Fprintf(w, "More differences, which are not shown: %d.\n", c.More)

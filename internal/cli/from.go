@@ -11,12 +11,14 @@ import (
 
 	"sluice.dev/sluice/internal/controller/admin"
 	"sluice.dev/sluice/internal/protocol/cluster"
+	"sluice.dev/sluice/internal/protocol/fleet"
 )
 
 // addFrom lets a deploy take another fleet's program in place of a PROGRAM.
 func (p *shipping) addFrom(cmd *cobra.Command) {
 	cmd.Flags().StringVar(&p.from, "from", "", "release the very program that another fleet runs, named as `CONTEXT_FILE:FLEET`")
 	cmd.MarkFlagsMutuallyExclusive("from", "ldflags")
+	cmd.MarkFlagsMutuallyExclusive("from", "assets")
 	cmd.Args = func(cmd *cobra.Command, args []string) error {
 		if cmd.Flags().Changed("from") {
 			return cobra.ExactArgs(1)(cmd, args)
@@ -26,9 +28,9 @@ func (p *shipping) addFrom(cmd *cobra.Command) {
 }
 
 // shipOrCopy takes a deploy's arguments after FLEET.
-func (p *shipping) shipOrCopy(ctx context.Context, s session, args []string) (shipped, error) {
+func (p *shipping) shipOrCopy(ctx context.Context, s session, args []string, wanted fleet.Assets) (shipped, error) {
 	if len(args) > 0 {
-		return p.ship(ctx, s, args[0])
+		return p.ship(ctx, s, args[0], wanted)
 	}
 	colon := strings.LastIndex(p.from, ":")
 	if colon < 1 || colon == len(p.from)-1 {
@@ -44,21 +46,27 @@ func (p *shipping) shipOrCopy(ctx context.Context, s session, args []string) (sh
 	if err == nil {
 		live, err = releaseToPromote(d)
 	}
+	if err == nil && live.Assets == "" && wanted.Dir != "" {
+		err = badInput("release %d has no assets, and this fleet's file names some", live.Release)
+	}
 	if err == nil {
 		err = s.CopyProgram(ctx, source, name, live.Digest)
+	}
+	if err == nil && live.Assets != "" {
+		err = s.CopyProgram(ctx, source, name, live.Assets)
 	}
 	if err != nil {
 		return shipped{}, fmt.Errorf("--from %s: %w", p.from, err)
 	}
 	s.note("The program is %.12s, of release %d of %s.", live.Digest, live.Release, name)
-	return shipped{live.Digest, live.Digest, cmp.Or(p.message, fmt.Sprintf("from %s, release %d: %s", name, live.Release, live.Cause)), live.Provenance}, nil
+	return shipped{live.Digest, live.Digest + live.Assets, cmp.Or(p.message, fmt.Sprintf("from %s, release %d: %s", name, live.Release, live.Cause)), live.Assets, live.Provenance}, nil
 }
 
 // releaseToPromote returns the last release that has reached every cell of a fleet. It refuses a fleet that has a later program or
 // a later verdict, since a job would otherwise ship the older program, or one that nothing has proved, and succeed.
 func releaseToPromote(d admin.Description) (admin.Release, error) {
 	for _, r := range slices.Backward(d.History) {
-		if r.Digest != d.History[len(d.History)-1].Digest {
+		if newest := d.History[len(d.History)-1]; r.Digest != newest.Digest || r.Assets != newest.Assets {
 			break
 		}
 		switch r.Outcome {

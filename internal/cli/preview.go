@@ -63,14 +63,15 @@ func previewCreateCommand(g *globals) *cobra.Command {
 		if order.Env, err = parseAssignments(env); err != nil {
 			return err
 		}
-		if _, err := admin.Previews.Call(ctx, s.Client, admin.Ref{Fleet: args[0]}); err != nil {
-			return err
-		}
-		app, err := ship.ship(ctx, s, args[2])
+		assets, err := admin.PreviewAssets.Call(ctx, s.Client, admin.Ref{Fleet: args[0]})
 		if err != nil {
 			return err
 		}
-		order.Digest, order.Cause, order.Reset = app.digest, app.cause, reset
+		app, err := ship.ship(ctx, s, args[2], assets)
+		if err != nil {
+			return err
+		}
+		order.Digest, order.Assets, order.Cause, order.Reset = app.digest, app.assets, app.cause, reset
 		content := []any{app.source, order.TTL, order.Env}
 		if reset { // Only then, so that the keys of other orders stay as version 0.3.0 made them.
 			content = append(content, "reset")

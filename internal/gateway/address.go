@@ -68,10 +68,9 @@ func isOtherDomain(location, host string, f *routes.Fleet, domains address.Domai
 	return found && name == f.Name || slices.Contains(strings.Fields(f.Domains), hostName(authority))
 }
 
-// cellOf returns the cell that a request's target names, and the target without
-// any scheme and host. It works on the bytes that were sent: net/url would
-// re-encode some paths, and an escaped slash would then end the name.
-func cellOf(target string) (cell, uri string, err error) {
+// withoutHost returns a request's target without any scheme and host. It works on the bytes
+// that were sent: net/url would re-encode some paths, and an escaped slash would then end a segment.
+func withoutHost(target string) string {
 	if !strings.HasPrefix(target, "/") {
 		scheme, rest, _ := strings.Cut(target, "://")
 		target = ""
@@ -80,6 +79,12 @@ func cellOf(target string) (cell, uri string, err error) {
 			target = rest[i:]
 		}
 	}
+	return target
+}
+
+// cellOf returns the cell that a request's target names, and the target withoutHost.
+func cellOf(target string) (cell, uri string, err error) {
+	target = withoutHost(target)
 	segment, ok := strings.CutPrefix(target, "/")
 	if i := strings.IndexAny(segment, "/?"); i >= 0 {
 		segment = segment[:i]

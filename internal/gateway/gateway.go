@@ -1,5 +1,5 @@
 // Package gateway takes clients' requests and WebSockets to the nodes that hold
-// their cells. It keeps nothing that outlives a request or a connection.
+// their cells. Nothing in it outlives a request or a connection, but for copies of releases' assets.
 package gateway
 
 import (
@@ -29,6 +29,7 @@ import (
 	"sluice.dev/sluice/internal/base/threads"
 	"sluice.dev/sluice/internal/gateway/door"
 	"sluice.dev/sluice/internal/gateway/front"
+	"sluice.dev/sluice/internal/gateway/static"
 	"sluice.dev/sluice/internal/protocol/address"
 	"sluice.dev/sluice/internal/protocol/cluster"
 	"sluice.dev/sluice/internal/protocol/courier"
@@ -61,7 +62,7 @@ type Config struct {
 	// TLS, unless nil, makes Listener serve HTTPS.
 	TLS *tls.Config
 	// MemoryBytes bounds what requests hold: half for their number, and a quarter
-	// each for long requests and long answers.
+	// each for long requests and long answers. Assets may take a quarter more, and previews' a sixteenth.
 	MemoryBytes int64
 	// PingTime is how long a WebSocket's client may be silent before it is pinged. Zero means 20 s.
 	PingTime time.Duration
@@ -104,6 +105,8 @@ type Gateway struct {
 	tracer    trace.Tracer
 
 	slots, requestBytes, answerBytes *quota.Pool
+	// Previews have a cache of their own, so that they push out no fleet's assets.
+	assets, previewsAssets *static.Cache
 
 	// staying ends when the stop's delay begins, open when shutdown does, and life when its grace is over.
 	staying, open, life context.Context
@@ -140,6 +143,7 @@ func Run(ctx context.Context, c Config) error {
 		requestBytes: quota.NewWithHeadroom(memory / 4), answerBytes: quota.NewWithHeadroom(memory / 4),
 		staying: until(ctx, c.Stopping), stopDelay: max(c.StopDelay, 0), open: ctx, life: life, pingTime: cmp.Or(c.PingTime, defaultPingTime),
 	}
+	g.assets, g.previewsAssets = static.NewCache(life, store, memory/4, log), static.NewCache(life, store, memory/16, log)
 	g.previews = newPreviewGuard(g.domains, g.table)
 	g.metrics = newMetrics(c.Metrics, g)
 	defer g.flood.Flush()

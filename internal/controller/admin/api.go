@@ -8,6 +8,7 @@ import (
 	"sluice.dev/sluice/internal/base/clock"
 	"sluice.dev/sluice/internal/protocol/cluster"
 	"sluice.dev/sluice/internal/protocol/fleet"
+	"sluice.dev/sluice/internal/protocol/paths"
 )
 
 // Endpoint is the path of a call that takes In and answers Out, both as JSON. Every call is safe to repeat.
@@ -151,6 +152,8 @@ type Receipt struct {
 // Program names an uploaded program.
 type Program struct {
 	Digest string `json:"digest"`
+	// Assets is the digest of an archive, which is uploaded as a program is.
+	Assets string `json:"assets,omitempty"`
 	Cause  string `json:"cause"`
 	// AcceptReport is the ID of a fleet.Report whose differences the release need not wait for.
 	AcceptReport string `json:"acceptReport,omitempty"`
@@ -214,6 +217,7 @@ type Description struct {
 	fleet.Spec
 	Limits      fleet.Limits      `json:"limits"`
 	StrictReads bool              `json:"strictReads,omitempty"`
+	Routes      paths.Table       `json:"routes,omitempty"`
 	Env         map[string]string `json:"env"`
 	Secrets     []string          `json:"secrets"`
 	// PreviewEnv and PreviewSecrets are what it keeps for its previews.
@@ -247,6 +251,8 @@ type Release struct {
 	Cause      string    `json:"cause"`
 	By         string    `json:"by,omitempty"`
 	RollbackTo int       `json:"rollbackTo,omitempty"`
+	// Assets is the digest of its static files, if it has any.
+	Assets string `json:"assets,omitempty"`
 	// QueuedAs is set if it was queued, and EndsHold if it brought groups that had been held to the newest program.
 	QueuedAs string `json:"queuedAs,omitempty"`
 	EndsHold bool   `json:"endsHold,omitempty"`

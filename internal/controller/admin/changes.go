@@ -143,7 +143,7 @@ func (s *server) now() time.Time { return s.Controller.Time().At.UTC().Truncate(
 func clip(cause string) string { return fmt.Sprintf("%.*s", maxCauseRunes, cause) }
 
 func (s *server) deploy(ctx context.Context, c Change[Program]) (Receipt, error) {
-	if err := cmp.Or(c.With.Check(), s.needProgram(ctx, c.With.Digest)); err != nil {
+	if err := cmp.Or(c.With.Check(), s.needUploads(ctx, c.With.Digest, c.With.Assets)); err != nil {
 		return Receipt{}, err
 	}
 	hosts, err := s.usableHosts()
@@ -166,7 +166,7 @@ func (s *server) deploy(ctx context.Context, c Change[Program]) (Receipt, error)
 			return f, invalid("--replace-hosts needs two hosts that are not drained, and the cluster has %d", len(hosts))
 		}
 		next, err := c.Release(f, func(f fleet.Fleet) (fleet.Fleet, error) {
-			f, err := f.With(c.With.Alongside, s.vault)
+			f, err := s.readyFor(f, c.With)
 			return f.Deploy(c.With.Digest, clip(c.With.Cause), c.With.Options, s.now()).UploadedIn(c.Upload).From(c.With.Provenance), err
 		})
 		if err != nil {
@@ -174,6 +174,15 @@ func (s *server) deploy(ctx context.Context, c Change[Program]) (Receipt, error)
 		}
 		return s.queued(ctx, c, f, next)
 	})
+}
+
+// readyFor returns the fleet with all that a deploy brings besides its program.
+func (s *server) readyFor(f fleet.Fleet, p Program) (fleet.Fleet, error) {
+	f, err := f.With(p.Alongside, s.vault)
+	if err != nil {
+		return f, err
+	}
+	return f.WithAssets(p.Assets)
 }
 
 // dryRun refuses what a deploy would, and keeps the release that a deploy would make out of the record.
@@ -187,11 +196,11 @@ func (s *server) dryRun(ctx context.Context, c Change[Program]) (fleet.DryRun, e
 	case f.Parent != "" || f.Newest().Number == 0 || f.Deleted:
 		return fleet.DryRun{}, invalid("a dry run needs a fleet that serves a release, and no preview")
 	}
-	if err := s.needProgram(ctx, c.With.Digest); err != nil {
+	if err := s.needUploads(ctx, c.With.Digest, c.With.Assets); err != nil {
 		return fleet.DryRun{}, err
 	}
 	next, err := c.Release(f, func(f fleet.Fleet) (fleet.Fleet, error) {
-		f, err := f.With(c.With.Alongside, s.vault)
+		f, err := s.readyFor(f, c.With)
 		return f.Deploy(c.With.Digest, "", fleet.Options{Urgent: c.With.Urgent}, s.now()), err
 	})
 	if err != nil {

@@ -32,7 +32,7 @@ func (s *server) deployPreview(ctx context.Context, c Change[fleet.PreviewOrder]
 	if err := s.needLimitedCredentials(ctx); err != nil {
 		return Receipt{}, err
 	}
-	if err := s.needProgram(ctx, order.Digest); err != nil {
+	if err := s.needUploads(ctx, order.Digest, order.Assets); err != nil {
 		return Receipt{}, err
 	}
 	name := fleet.PreviewName(parent.Name, order.Name)

@@ -41,7 +41,7 @@ func (s *server) downloadProgram(ctx context.Context, q programQuery, w io.Write
 	if err != nil {
 		return err
 	}
-	if !slices.ContainsFunc(f.Releases, func(r fleet.Release) bool { return r.Digest == q.Digest }) {
+	if !slices.ContainsFunc(f.Releases, func(r fleet.Release) bool { return r.Digest == q.Digest || r.Config.Assets == q.Digest }) {
 		return invalid("no release of %s has the program %.80q", f.Name, q.Digest)
 	}
 	select {

@@ -40,6 +40,10 @@ func (s *server) mountQueries() {
 		}
 		return describe(f), err
 	})
+	serve(s, PreviewAssets, view.orPreviewToken(ownParent), func(_ context.Context, r Ref) (fleet.Assets, error) {
+		f, err := s.Controller.Fleet(r.Fleet)
+		return f.Spec.Assets, err
+	})
 	serve(s, Fleets, view.ofAnyFleet(), func(ctx context.Context, _ None) ([]Summary, error) {
 		return s.list(ctx, func(f fleet.Fleet) bool { return f.Parent == "" && callerOf(ctx).owns(f) })
 	})
@@ -94,7 +98,7 @@ func (s *server) list(ctx context.Context, wanted func(fleet.Fleet) bool) ([]Sum
 
 func describe(f fleet.Fleet) Description {
 	d := Description{
-		Name: f.Name, ID: f.ID, Paused: f.Paused, Spec: f.Spec, Limits: f.Config.Limits, StrictReads: f.Config.StrictReads,
+		Name: f.Name, ID: f.ID, Paused: f.Paused, Spec: f.Spec, Limits: f.Config.Limits, StrictReads: f.Config.StrictReads, Routes: f.Config.Routes,
 		Tokens: []string{}, History: []Release{},
 	}
 	d.Env, d.Secrets = f.Config.Names()
@@ -108,7 +112,7 @@ func describe(f fleet.Fleet) Description {
 	d.Replaced = replaced(f)
 	for _, r := range f.Releases {
 		line := Release{
-			Release: r.Number, Digest: r.Digest, Created: r.Created, Cause: r.Cause, RollbackTo: r.RollbackTo, Options: r.Options,
+			Release: r.Number, Digest: r.Digest, Assets: r.Config.Assets, Created: r.Created, Cause: r.Cause, RollbackTo: r.RollbackTo, Options: r.Options,
 			By: r.By, Provenance: r.Provenance, Watched: r.Watched, QueuedAs: r.QueuedAs, EndsHold: r.EndsHold, Verdict: f.Verdict(r),
 		}
 		switch {

@@ -70,8 +70,8 @@ func (s *server) chargeUpload(ctx context.Context, parent fleet.Fleet, digest st
 		}
 	}
 	for _, f := range fleets {
-		for _, release := range f.Releases {
-			if key := cluster.ProgramKey(release.Digest); f.IsPreviewOf(parent) {
+		for _, kept := range f.Programs() {
+			if key := cluster.ProgramKey(kept); f.IsPreviewOf(parent) {
 				counted[key] = max(counted[key], sizeOf[key])
 			}
 		}

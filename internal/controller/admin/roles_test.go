@@ -19,7 +19,7 @@ import (
 // leastRole states again what each route needs when it is called about a fleet. A new route must be added here.
 var leastRole = map[string]Role{
 	string(Leader): Viewer, string(Fleets): Viewer, string(Hosts): Viewer, string(Time): Viewer, string(Processes): Viewer, string(newSession): Viewer,
-	string(Status): Viewer, string(Describe): Viewer, string(Events): Viewer, string(Previews): Viewer,
+	string(Status): Viewer, string(Describe): Viewer, string(Events): Viewer, string(Previews): Viewer, string(PreviewAssets): Viewer,
 
 	string(Apply): Deployer, string(PlanApply): Deployer, string(Deploy): Deployer, string(DryRun): Deployer, string(DeployPreview): Deployer,
 	string(Rollback): Deployer, string(PlanRollback): Deployer, string(Pause): Deployer, string(Resume): Deployer, string(Promote): Deployer,

@@ -54,7 +54,7 @@ func TestEachTokenReachesOnlyItsOwn(t *testing.T) {
 		importPath:       {"pr.notes", false},
 		string(Rollback): {"", true}, string(Pause): {"", true}, string(Resume): {"", true}, string(Promote): {"", true},
 		string(Fleets): {"", true}, string(Hosts): {"", true},
-		string(DeployPreview): {"notes", false}, string(Previews): {"notes", true}, string(ComparePreview): {"pr.notes", false},
+		string(DeployPreview): {"notes", false}, string(Previews): {"notes", true}, string(PreviewAssets): {"notes", true}, string(ComparePreview): {"pr.notes", false},
 		string(Delete): {"pr.notes", false}, string(LogSources): {"pr.notes", false}, logsPath: {"pr.notes", false}, string(SearchLogs): {"pr.notes", true},
 		string(Status): {"pr.notes", true}, string(Describe): {"pr.notes", true}, string(Events): {"pr.notes", true},
 	} {

@@ -240,7 +240,7 @@ func refusal(r *link.Request, reason string) evidence.Call {
 		call.Work = evidence.Messages
 		return call
 	}
-	_, target := request.SplitURI(r.URI)
+	_, target := request.SplitURI(r)
 	call.Method = r.Method
 	call.Path, _, _ = strings.Cut(target, "?")
 	return call

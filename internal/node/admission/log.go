@@ -29,7 +29,7 @@ func (s *Server) logIfFailed(r *link.Request, response *link.Response) {
 		s.Counts.UsersInvalid.Add(1)
 		level, message = slog.LevelInfo, logs.RefusedByNode
 	}
-	_, target := request.SplitURI(r.URI)
+	_, target := request.SplitURI(r)
 	path, _, _ := strings.Cut(target, "?")
 	attrs := append(r.Cause().AppendAttrs([]slog.Attr{slog.String(logs.CellKey, r.Cell)}),
 		slog.String("handler", kernel.Event{Kind: r.Method, Name: path}.String()), slog.Int("status", response.Status))

@@ -65,9 +65,10 @@ type Event struct {
 // Request is a client's.
 type Request struct {
 	Method, Host, RemoteAddr string
-	// URI is as the client sent it, and Target is what follows the cell's name.
+	// URI is as the client sent it, and Target is what follows the cell's name, or all of it if the request is Routed.
 	URI    string
 	Target *url.URL
+	Routed bool
 	// Header has the trailers too, under http.TrailerPrefix.
 	Header http.Header
 	Body   []byte

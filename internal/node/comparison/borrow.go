@@ -22,8 +22,9 @@ func turnsAway(e compare.Ending) bool {
 // inNameOf returns a client's request as if the client of another had sent it.
 func (s sample) inNameOf(lender *sample) sample {
 	r, from := s.trial.Request.Detached(), lender.trial.Request
-	prefix, _ := request.SplitURI(from.URI)
-	_, rest := request.SplitURI(r.URI)
+	prefix, _ := request.SplitURI(from)
+	_, rest := request.SplitURI(r)
+	r.Routed = from.Routed
 	r.Cell, r.URI, r.Host, r.Header = from.Cell, prefix+rest, from.Host, maps.Clone(r.Header)
 	for name := range r.Header {
 		if isLent(name) && from.Header[name] != nil {

@@ -129,7 +129,7 @@ func (svc *Service) guessedRoute(r *link.Request) string {
 
 // pathOf returns a request's path within its cell.
 func pathOf(r *link.Request) string {
-	_, target := request.SplitURI(r.URI)
+	_, target := request.SplitURI(r)
 	path, _, _ := strings.Cut(target, "?")
 	return path
 }

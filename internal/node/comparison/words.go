@@ -67,7 +67,7 @@ func (w *words) of(ctx context.Context, t sealed.Trial) compare.Words {
 func (w *words) usersData(ctx context.Context, t sealed.Trial) ([]byte, error) {
 	data := fmt.Appendln(nil, t.Cell, t.Caller)
 	if r := t.Request; r != nil {
-		_, target := request.SplitURI(r.URI)
+		_, target := request.SplitURI(r)
 		if first := evidence.FirstWord(pathOf(r)); w.Vocabulary.BeginsPath(first) {
 			target = strings.Replace(target, first, "", 1)
 		}

@@ -72,7 +72,7 @@ func (g *guest) greet(f *wire.Frame) error {
 		return fmt.Errorf("it speaks version %d of the guests' protocol, and this host versions %d to %d: "+
 			"with the cluster's version of Sluice, run `sluice init --library` and `npm install` in the app's folder, and deploy it again", g.version, wire.OldestVersion, wire.Version)
 	}
-	kinds, manifest, readOnlyMethods := f.Texts(), app.Manifest{Migrations: f.Texts(), NamesPages: true}, f.Texts()
+	kinds, manifest, readOnlyMethods := f.Texts(), app.Manifest{Migrations: f.Texts(), NamesPages: true, OldGuests: g.version == wire.OldestVersion}, f.Texts()
 	if slices.Contains(kinds, kindNames[app.OnRun]) {
 		manifest.Runs = f.Texts()
 	}

@@ -20,7 +20,11 @@ func putRequest(w *wire.Writer, q *app.Request) *wire.Writer {
 			fields = append(fields, name, value)
 		}
 	}
-	return w.Text(q.Method).Flag(q.TLS).Text(q.Host).Text(q.Target.RequestURI()).Text(q.RemoteAddr).Texts(fields).Bytes(q.Body)
+	w.Text(q.Method).Flag(q.TLS).Text(q.Host).Text(q.Target.RequestURI()).Text(q.RemoteAddr).Texts(fields).Bytes(q.Body)
+	if q.Routed {
+		w.Flag(true)
+	}
+	return w
 }
 
 // head begins an answer. Its fields are names and values in turn.

@@ -171,7 +171,7 @@ func (t tapped) offer(image engine.Image, v *kernel.View, result any, proof engi
 	if r := t.request; r != nil && r.Socket.Op == link.SocketSend {
 		s.Route = "OnMessage"
 	} else if r != nil && r.Errand == 0 {
-		s.Route, shape = v.Conduct.Route(), shapeOf(r.URI)
+		s.Route, shape = v.Conduct.Route(), shapeOf(r)
 	}
 	t.mu.Lock()
 	defer t.mu.Unlock()
@@ -185,8 +185,8 @@ func (t tapped) offer(image engine.Image, v *kernel.View, result any, proof engi
 }
 
 // shapeOf is a path without the segments that look like ids.
-func shapeOf(uri string) string {
-	_, rest := request.SplitURI(uri)
+func shapeOf(r *link.Request) string {
+	_, rest := request.SplitURI(r)
 	rest, _, _ = strings.Cut(rest[:min(len(rest), 256)], "?")
 	segments := strings.Split(rest, "/")
 	for i, segment := range segments {

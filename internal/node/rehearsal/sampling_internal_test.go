@@ -41,7 +41,7 @@ func TestABudgetIsSpreadOverItsTime(t *testing.T) {
 func TestPathsOfAnUnnamedRouteGetTheirTurns(t *testing.T) {
 	sr := newSampler()
 	offer := func(path string) {
-		sr.add(&sample{trial: trial{Route: "GET", Request: &link.Request{URI: path}}}, shapeOf(path))
+		sr.add(&sample{trial: trial{Route: "GET", Request: &link.Request{URI: path}}}, shapeOf(&link.Request{URI: path}))
 	}
 	for i := range 10_000 {
 		offer(fmt.Sprintf("/a/notes/%d?page=%d", i, i))

@@ -93,7 +93,9 @@ func (w *recorder) answer(from reply.Stamp, to *link.Request) (reply.Answer, err
 	if _, set := h["Content-Type"]; !set && len(w.body) > 0 && (!w.streams || w.status != http.StatusOK) && h["Content-Encoding"] == nil {
 		h.Set("Content-Type", w.guessType())
 	}
-	rootInCell(h, to.URI)
+	if !to.Routed {
+		rootInCell(h, to.URI)
+	}
 	if declared := h["Content-Length"]; len(declared) > 0 && to.Method != http.MethodHead && reply.AllowsBody(w.status) {
 		if length, err := strconv.Atoi(declared[0]); err != nil || length != len(w.body) {
 			return reply.Answer{}, fmt.Errorf("the answer has %d bytes, and its Content-Length says %.20q", len(w.body), declared[0])

@@ -149,7 +149,7 @@ func answerTo(from reply.Stamp, failure error, a reply.Answer) reply.Answer {
 }
 
 func (q *Attempt) target() (*url.URL, error) {
-	_, rest := SplitURI(q.URI)
+	_, rest := SplitURI(q.Request)
 	return url.ParseRequestURI(rest)
 }
 
@@ -237,7 +237,7 @@ func (q *Attempt) reserve(a reply.Answer) error {
 // forApp is the request as an event, whose answer goes to w.
 func (q *Attempt) forApp(kind app.Kind, target *url.URL, w *recorder) app.Event {
 	return app.Event{Kind: kind, Answer: w, Request: app.Request{
-		Method: q.Method, Host: q.Host, RemoteAddr: q.RemoteAddr, URI: q.URI, Target: target, Header: q.Header, Body: q.Body, TLS: q.TLS,
+		Method: q.Method, Host: q.Host, RemoteAddr: q.RemoteAddr, URI: q.URI, Target: target, Routed: q.Routed, Header: q.Header, Body: q.Body, TLS: q.TLS,
 	}}
 }
 

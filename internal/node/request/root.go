@@ -3,10 +3,19 @@ package request
 import (
 	"net/http"
 	"strings"
+
+	"sluice.dev/sluice/internal/protocol/link"
 )
 
-// SplitURI parts a URI into the cell's segment and what the app sees.
-func SplitURI(uri string) (prefix, rest string) {
+// SplitURI parts a request's URI into the cell's segment, which a routed one lacks, and what the app sees.
+func SplitURI(r *link.Request) (prefix, rest string) {
+	if r.Routed {
+		return "", r.URI
+	}
+	return splitURI(r.URI)
+}
+
+func splitURI(uri string) (prefix, rest string) {
 	if uri != "" {
 		if i := strings.IndexAny(uri[1:], "/?"); i >= 0 {
 			uri, rest = uri[:i+1], uri[i+1:]
@@ -21,7 +30,7 @@ func SplitURI(uri string) (prefix, rest string) {
 // rootInCell puts the cell's segment in front of the paths in an answer's header. The app's root is its
 // cell. Left alone, a router's own redirect would lead to another cell, and a cookie would go to all of them.
 func rootInCell(h http.Header, uri string) {
-	prefix, _ := SplitURI(uri)
+	prefix, _ := splitURI(uri)
 	bare := !strings.HasPrefix(uri[len(prefix):], "/")
 	if to := h["Location"]; len(to) > 0 {
 		h.Set("Location", rootLocation(to[0], strings.ReplaceAll(prefix, `\`, "%5C"), bare)) // A browser takes /\ for the start of a host.

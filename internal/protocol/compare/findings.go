@@ -38,6 +38,8 @@ const (
 	LeftBehind Kind = "left behind"
 	// Exits is a process that has ended, or has not started, while those of the old release run.
 	Exits Kind = "exits"
+	// OtherCell is one of the fleet file's routes, some of whose paths go elsewhere. It takes no sample to find.
+	OtherCell Kind = "other cell"
 	// Unfinished is a route that may differ, since no sample of it has been tried, or one that looked different has not had its repeats.
 	Unfinished Kind = "unfinished"
 )
@@ -335,6 +337,9 @@ func (d Difference) String() string {
 	}
 	if d.Old != "" {
 		parts = append(parts, d.Old+", now "+d.New)
+	}
+	if d.Kind == OtherCell {
+		return strings.Join(parts, ": ")
 	}
 	return fmt.Sprintf("%s (%d of %d samples)", strings.Join(parts, ": "), d.Samples, d.Compared)
 }

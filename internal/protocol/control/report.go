@@ -25,6 +25,8 @@ type Report struct {
 	Storage  Storage       `json:"storage"`
 	Traffic  Traffic       `json:"traffic"`
 	Usage    Usage         `json:"usage"`
+	// OldGuests says that the app's library is of 0.5.0, and would put the cell's name into a routed request's redirect.
+	OldGuests bool `json:"oldGuests,omitempty"`
 	// Build is the version of Sluice that the program was built with.
 	Build string `json:"build,omitempty"`
 	// Evidence is there if the order asked for it.

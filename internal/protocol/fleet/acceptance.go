@@ -46,7 +46,7 @@ func (p Paths) Check() error {
 type Acceptance struct {
 	Route string `json:"route"`
 	compare.Spot
-	// New is the status or the type that was accepted. Another is another difference.
+	// New is the status, the type or the cell that was accepted. Another is another difference.
 	New string `json:"new,omitempty"`
 }
 
@@ -55,7 +55,7 @@ const mostAcceptances = 300
 
 func acceptanceOf(d compare.Difference) Acceptance {
 	a := Acceptance{Route: d.Route, Spot: d.Spot}
-	if d.Kind == compare.Status || d.Kind == compare.Type {
+	if d.Kind == compare.Status || d.Kind == compare.Type || d.Kind == compare.OtherCell {
 		a.New = d.New
 	}
 	return a

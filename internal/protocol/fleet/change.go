@@ -34,7 +34,7 @@ func (f Fleet) Apply(file File, id string, now time.Time) (Fleet, error) {
 	}
 	f = f.withSpec(file.Spec)
 	config := f.Config
-	config.Limits, config.StrictReads = file.Limits, file.StrictReads
+	config.Limits, config.StrictReads, config.Routes = file.Limits, file.StrictReads, file.Routes
 	if file.Env != nil {
 		config.Env = file.Env
 	}

@@ -92,6 +92,9 @@ func (f File) problem() (key, problem string) {
 	if want := urlProblem(f.Feed.URL); f.Feed.URL != "" {
 		rules = append(rules, rule{"feed.url", want == "", want})
 	}
+	if key, want := f.frontDoorProblem(); want != "" {
+		rules = append(rules, rule{key, false, want})
+	}
 	below := 0
 	if key, want := f.Groups.problem(); want != "" {
 		rules = append(rules, rule{key, false, want})

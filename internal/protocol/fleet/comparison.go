@@ -151,6 +151,9 @@ func (p Progress) Suspects() (routes []string) {
 		return r.Suspects
 	default:
 		for _, d := range r.Comparison.waiting() {
+			if d.Kind == compare.OtherCell { // Each comparison finds that again, with no sample.
+				continue
+			}
 			if routes = append(routes, d.Route); slices.Contains(r.Comparison.Served, d.Route) {
 				routes = append(routes, d.Route+WhenServed)
 			}

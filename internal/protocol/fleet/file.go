@@ -10,6 +10,8 @@ import (
 	"time"
 
 	"go.yaml.in/yaml/v3"
+
+	"sluice.dev/sluice/internal/protocol/paths"
 )
 
 // File is a fleet file, with its defaults filled in.
@@ -17,8 +19,9 @@ type File struct {
 	Name   string `json:"name" yaml:"name"`
 	Spec   `yaml:",inline"`
 	Limits Limits `json:"limits" yaml:"limits"`
-	// StrictReads is as in Config.
-	StrictReads bool `json:"strictReads,omitempty" yaml:"strictReads"`
+	// StrictReads and Routes are as in Config.
+	StrictReads bool        `json:"strictReads,omitempty" yaml:"strictReads"`
+	Routes      paths.Table `json:"routes,omitempty" yaml:"routes"`
 	// Env replaces the fleet's environment settings, unless it is nil.
 	Env map[string]string `json:"env" yaml:"env"`
 }

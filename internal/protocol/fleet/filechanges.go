@@ -25,8 +25,8 @@ func (f Fleet) ChangesBy(file File) []string {
 	if file.Env != nil {
 		changes = envChanges(f.Config.Env, file.Env)
 	}
-	present := File{Spec: f.Spec, Limits: f.Config.Limits, StrictReads: f.Config.StrictReads}
-	wanted := File{Spec: file.Spec, Limits: file.Limits, StrictReads: file.StrictReads}
+	present := File{Spec: f.Spec, Limits: f.Config.Limits, StrictReads: f.Config.StrictReads, Routes: f.Config.Routes}
+	wanted := File{Spec: file.Spec, Limits: file.Limits, StrictReads: file.StrictReads, Routes: file.Routes}
 	changes = append(changes, keyChanges("", reflect.ValueOf(present), reflect.ValueOf(wanted))...)
 	if more := len(changes) - mostChanges; more > 1 {
 		changes = append(changes[:mostChanges], fmt.Sprintf("makes %d more changes", more))
@@ -78,6 +78,8 @@ func asWritten(value any) string {
 		return exactSize(v)
 	case Share:
 		return fmt.Sprintf("%.6g%%", 100*v)
+	case string:
+		return fmt.Sprintf("%.*q", mostNameRunes, v)
 	case Pace:
 		if v.Widens {
 			return "auto"

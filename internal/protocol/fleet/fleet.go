@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"sluice.dev/sluice/internal/protocol/cluster"
+	"sluice.dev/sluice/internal/protocol/paths"
 )
 
 // Key is where a Fleet is stored.
@@ -107,12 +108,16 @@ type Config struct {
 	// 28 ms in place of 0.8 ms on a store like S3, and none is answered while the store is away. Turn it on if the machines of a
 	// node and a gateway can be suspended together, with all their clocks. See journal/strict-reads.md.
 	StrictReads bool `json:"strictReads,omitempty"`
+	// Routes come from the fleet file. Assets is the digest of the archive that the last deploy brought, if any.
+	Routes paths.Table `json:"routes,omitempty"`
+	Assets string      `json:"assets,omitempty"`
 	// Shared, in a preview, is a copy of its parent's ForPreviews.
 	Shared Shared `json:"shared,omitzero"`
 }
 
 func (c Config) sameSettings(other Config) bool {
-	return c.Limits == other.Limits && c.StrictReads == other.StrictReads && maps.Equal(c.Env, other.Env)
+	return c.Limits == other.Limits && c.StrictReads == other.StrictReads && maps.Equal(c.Env, other.Env) &&
+		slices.Equal(c.Routes, other.Routes) && c.Assets == other.Assets
 }
 
 func (c Config) sameSecrets(other Config) bool {

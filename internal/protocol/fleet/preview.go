@@ -17,8 +17,10 @@ func (f Fleet) IsPreviewOf(parent Fleet) bool {
 
 // PreviewOrder asks for a preview, or for its next release.
 type PreviewOrder struct {
-	Name   string        `json:"name"`
-	Digest string        `json:"digest"`
+	Name   string `json:"name"`
+	Digest string `json:"digest"`
+	// Assets is as in Config.
+	Assets string        `json:"assets,omitempty"`
 	Cause  string        `json:"cause"`
 	TTL    time.Duration `json:"ttl"`
 	// Env is added to the preview's own settings.
@@ -36,7 +38,7 @@ const bodyCopies = 8
 
 // DeployPreview deploys to the preview f, and starts its TTL again. If there is
 // none, it creates one with the given id. It takes the parent's limits, within
-// the quotas, and what it keeps for previews, but nothing else of its Config.
+// the quotas, its routes, and what it keeps for previews, but nothing else of its Config.
 func (f Fleet) DeployPreview(parent Fleet, o PreviewOrder, id string, now time.Time) (_ Fleet, err error) {
 	quota := parent.Spec.Previews
 	switch {
@@ -73,6 +75,10 @@ func (f Fleet) DeployPreview(parent Fleet, o PreviewOrder, id string, now time.T
 		limits.Storage = quota.Storage
 	}
 	f.Config.Limits, f.Config.StrictReads, f.Config.Shared = limits, parent.Config.StrictReads, parent.ForPreviews
+	f.Config.Routes = parent.Config.Routes
+	if f, err = f.WithAssets(o.Assets); err != nil {
+		return f, err
+	}
 	if f.Config.Env, err = edited(f.Config.Env, Edit{Set: o.Env}, verbatim); err != nil {
 		return f, err
 	}

@@ -2,6 +2,7 @@ package fleet
 
 import (
 	"fmt"
+	"slices"
 	"time"
 )
 
@@ -9,7 +10,7 @@ import (
 
 // Queued is a deploy that waits. A later one takes its place. A verdict, a rollback or a deploy that does not queue drops it.
 type Queued struct {
-	// Release has no number and no Config until it starts. Its Created is when it was queued.
+	// Release has no number, and of its Config only the assets, until it starts. Its Created is when it was queued.
 	Release Release `json:"release"`
 	// Reported is as in Order.
 	Reported []Acceptance `json:"reported,omitempty"`
@@ -36,7 +37,7 @@ func (o Order) Queue(f, next Fleet, request string, now time.Time) Fleet {
 	if made.Number == newest.Number || !underWay && f.FrozenAt(now) == nil {
 		return next
 	}
-	made.Number, made.Config, made.QueuedAs = 0, Config{}, request
+	made.Number, made.Config, made.QueuedAs = 0, Config{Assets: made.Config.Assets}, request
 	f.Queued = &Queued{Release: made, Reported: o.Reported}
 	return f
 }
@@ -84,7 +85,10 @@ func (f Fleet) startQueued(now time.Time) Fleet {
 	q := *f.Queued
 	f.Queued = nil
 	// On a refusal, Release returns the fleet as it was.
-	f, _ = Order{Force: q.Release.Forced, Reported: q.Reported}.Release(f, func(f Fleet) (Fleet, error) { return f.add(q.Release, now), nil })
+	f, _ = Order{Force: q.Release.Forced, Reported: q.Reported}.Release(f, func(f Fleet) (Fleet, error) {
+		f.Config.Assets = q.Release.Config.Assets
+		return f.add(q.Release, now), nil
+	})
 	return f
 }
 
@@ -98,13 +102,13 @@ func (f Fleet) droppedByVerdict(earlier Progress) Fleet {
 	return f
 }
 
-// Programs returns the digests that the store must keep for the fleet.
+// Programs returns the digests that the store must keep for the fleet. Archives of assets are among them.
 func (f Fleet) Programs() (digests []string) {
 	for _, r := range f.Releases {
-		digests = append(digests, r.Digest)
+		digests = append(digests, r.Digest, r.Config.Assets)
 	}
 	if f.Queued != nil {
-		digests = append(digests, f.Queued.Release.Digest)
+		digests = append(digests, f.Queued.Release.Digest, f.Queued.Release.Config.Assets)
 	}
-	return digests
+	return slices.DeleteFunc(digests, func(digest string) bool { return digest == "" })
 }

@@ -23,10 +23,10 @@ func (on On) Check() error {
 	return nil
 }
 
-// liveApart returns the last release that has reached every cell, or that a rollback is bringing back to them, if the newest has another program.
+// liveApart returns the last release that has reached every cell, or that a rollback is bringing back to them, if the newest has another program or other assets.
 func (f Fleet) liveApart() (live Release, apart bool) {
 	live, found := f.lastRelease(func(r Release) bool { return f.Progress.Reached(r.Number) || r.SkipsStops() })
-	return live, found && live.Digest != f.Newest().Digest
+	return live, found && (live.Digest != f.Newest().Digest || live.Config.Assets != f.Newest().Config.Assets)
 }
 
 // WayToLive returns the rollback with which the order's change of settings begins. It is Unchanged if there is none.

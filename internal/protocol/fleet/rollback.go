@@ -235,11 +235,15 @@ func (f Fleet) rollbackConfig(target Release, secretsAsked bool) (Config, error)
 }
 
 // settings returns c without its secrets and limits.
-func (c Config) settings() Config { return Config{Env: c.Env, StrictReads: c.StrictReads} }
+func (c Config) settings() Config {
+	c.Secrets, c.Shared, c.Limits = nil, Shared{}, Limits{}
+	return c
+}
 
 // withSecretsOf returns c's settings and limits with other's secrets.
 func (c Config) withSecretsOf(other Config) Config {
-	config := Config{Env: maps.Clone(c.Env), Secrets: other.Secrets, Limits: c.Limits, StrictReads: c.StrictReads, Shared: other.Shared}
+	config := c
+	config.Env, config.Secrets, config.Shared = maps.Clone(c.Env), other.Secrets, other.Shared
 	for name := range config.Secrets {
 		delete(config.Env, name) // It has become a secret since.
 	}

@@ -27,6 +27,8 @@ type Spec struct {
 	// Domains are the fleet's host names, besides the one under the cluster's domain. A preview has none.
 	Domains []string `json:"domains,omitempty" yaml:"domains"`
 	Feed    Feed     `json:"feed,omitzero" yaml:"feed"`
+	// Assets takes effect with the next deploy.
+	Assets Assets `json:"assets,omitzero" yaml:"assets"`
 	// Notify has those who are told of its rollouts. A preview has none.
 	Notify []Receiver `json:"notify,omitempty" yaml:"notify"`
 	// History is how far back a cell can be restored.

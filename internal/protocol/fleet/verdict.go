@@ -66,6 +66,12 @@ func (c Config) differences(other Config) []string {
 	if c.StrictReads != other.StrictReads {
 		differences = append(differences, "strictReads")
 	}
+	if !slices.Equal(c.Routes, other.Routes) {
+		differences = append(differences, "the routes")
+	}
+	if c.Assets != other.Assets {
+		differences = append(differences, "the assets")
+	}
 	if c.Limits != other.Limits {
 		differences = append(differences, "the limits")
 	}

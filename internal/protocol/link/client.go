@@ -114,6 +114,8 @@ func (l *link) fit(request *Request) *Response {
 	case !l.old:
 	case request.Errand == KeyLook:
 		return &Response{Outcome: Answered, Status: http.StatusOK, Body: request.keyRecords}
+	case request.Routed:
+		return refusal(errors.New("the cell is on a program of Sluice 0.5.0, which knows no routes"))
 	case len(request.keyRecords) > 0:
 		return refusal(errors.New("the cell has moved to a program of Sluice 0.5.0, which cannot tell whether this slow upload is a repeat"))
 	case !request.Retried: // Nobody will have checked its term.

@@ -140,6 +140,9 @@ func (r *Request) encode(e *encoder) ([]byte, []Message) {
 		e.bool(r.term.dated)
 		e.uint(uint64(r.term.ends))
 		*e = codec.AppendBytes(*e, r.keyRecords)
+		if r.Routed {
+			e.bool(true)
+		}
 	}
 	return r.Body, nil
 }
@@ -173,6 +176,7 @@ func decodeRequest(head []byte) (*Request, error) {
 	if d.More() {
 		r.term, r.keyRecords = term{d.bool(), d.duration()}, d.Bytes()
 	}
+	r.Routed = d.More() && d.bool()
 	return r, d.Finish()
 }
 

@@ -58,7 +58,9 @@ type Request struct {
 
 	Method string
 	// URI is the path and query as the client sent them, the cell's segment included.
-	URI        string
+	URI string
+	// Routed says that a route has chosen the cell. URI then has no cell's segment, and the app sees it whole.
+	Routed     bool
 	Host       string
 	RemoteAddr string
 	// TLS says that the client's connection to the gateway is HTTPS.

@@ -5,6 +5,7 @@ import (
 	"crypto/rand"
 	"maps"
 	"net/http"
+	"reflect"
 	"slices"
 	"sync"
 	"time"
@@ -72,7 +73,7 @@ func (p *Publisher) SetFleet(f Fleet) {
 		p.forget(f.Name)
 		p.fleets[f.Name] = &published{Fleet: f, routes: map[keyspace.Range]lease.Route{}}
 		p.byID[f.ID] = p.fleets[f.Name]
-	case old.Fleet == f:
+	case reflect.DeepEqual(old.Fleet, f):
 		return
 	default:
 		old.Fleet = f
@@ -175,6 +176,9 @@ func (p *Publisher) watch(ctx context.Context, order watchOrder) (Delta, error) 
 	case <-ctx.Done():
 	}
 	delta := p.since(order.Version)
+	if !order.FrontDoors {
+		delta.closeFrontDoors()
+	}
 	if p.StoreLatency != nil {
 		delta.StoreLatency = p.StoreLatency()
 	}

@@ -32,6 +32,8 @@ type watchOrder struct {
 	Gateway string `json:"gateway,omitempty"`
 	// Unreached names the nodes for which requests wait, and to which the gateway can open no connection.
 	Unreached []string `json:"unreached,omitempty"`
+	// FrontDoors says that it knows Fleet.FrontDoor.
+	FrontDoors bool `json:"frontDoors,omitempty"`
 }
 
 // prober is a gateway's side. Its zero value calls nobody.

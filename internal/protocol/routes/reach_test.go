@@ -35,7 +35,7 @@ func TestALeaderHearsWhichNodesAGatewayCannotReach(t *testing.T) {
 		}
 		watchFor := func(seconds int) Reach {
 			for range seconds {
-				if _, err := leader.watch(t.Context(), watchOrder{leader.version, "g", gateway.unreached()}); err != nil {
+				if _, err := leader.watch(t.Context(), watchOrder{leader.version, "g", gateway.unreached(), true}); err != nil {
 					t.Fatal(err)
 				}
 			}

@@ -23,6 +23,8 @@ type Fleet struct {
 	Limits launch.Limits `json:"limits"`
 	// Domains has its further host names, with spaces between.
 	Domains string `json:"domains,omitempty"`
+	// FrontDoor is nil unless it has routes or assets.
+	FrontDoor *fleet.FrontDoor `json:"frontDoor,omitempty"`
 	// Preview marks a fleet whose nodes and lease records are untrusted.
 	Preview bool `json:"preview,omitempty"`
 	// Asleep makes a request ask the leader to wake the fleet.
@@ -36,7 +38,7 @@ type Fleet struct {
 // Describe returns what a gateway needs to know of a fleet's record.
 func Describe(f fleet.Fleet) Fleet {
 	described := Fleet{
-		Name: f.Name, ID: f.ID, Depth: f.Depth, Limits: f.GatewayLimits().Launch(),
+		Name: f.Name, ID: f.ID, Depth: f.Depth, Limits: f.GatewayLimits().Launch(), FrontDoor: f.FrontDoor(),
 		Preview: f.Parent != "", Asleep: f.Progress.Asleep, Domains: strings.Join(f.Spec.Domains, " "),
 	}
 	switch {
@@ -46,6 +48,15 @@ func Describe(f fleet.Fleet) Fleet {
 		described.Unavailable = "the fleet has no release yet: run sluice deploy"
 	}
 	return described
+}
+
+// closeFrontDoors is the one place that refuses a gateway of protocol 6. That would let any path choose a cell, and serve no file.
+func (d Delta) closeFrontDoors() {
+	for i, changed := range d.Fleets {
+		if door := changed.Fleet.FrontDoor; door != nil && (len(door.Routes) > 0 || door.Assets != "") {
+			d.Fleets[i].Fleet.Unavailable = "the fleet has routes or assets, and this gateway is of Sluice 0.5.0: upgrade it"
+		}
+	}
 }
 
 // Delta brings a follower up to Version.

@@ -108,7 +108,7 @@ func (t *Table) watch(ctx context.Context, addr string, known *Version) error {
 	for patience := wholePatience; ; patience = watchPatience {
 		began := t.store.Clock.Wary()
 		waiting, cancel := context.WithTimeout(ctx, patience)
-		delta, err := rpc.Call[Delta](waiting, t.peers, addr, watchPath, watchOrder{*known, t.greeter.gateway, t.prober.unreached()})
+		delta, err := rpc.Call[Delta](waiting, t.peers, addr, watchPath, watchOrder{*known, t.greeter.gateway, t.prober.unreached(), true})
 		cancel()
 		if err != nil {
 			return err

@@ -41,7 +41,7 @@ export async function serveDetached(occasion: Occasion, frame: Reader): Promise<
   if (run.isOver) {
     await answer.body?.cancel(); // Its client has left, and nothing else would stop what feeds it.
   }
-  sendHead(occasion, request.url, answer.status, answer.headers);
+  sendHead(occasion, request, answer.status, answer.headers);
   const text = textOf(answer);
   if ((text !== undefined && text.length <= shortText) || !answer.body) {
     return { data: text ?? "" };

@@ -16,6 +16,9 @@ const cannotStream =
   "a handler's answer is sent only when it is whole, and this one's events have not ended within a second: " +
   "to stream them, name the request in detached() and answer it in serve(), or else use cell.stream()";
 
+/** Has the requests whose cell a route has chosen. Their URLs are whole, so their redirects stay as they are. */
+const routed = new WeakSet<Request | Response>();
+
 /** Returns the request and its client's address, or else the answer to one that the Fetch standard cannot express. */
 export function readRequest(frame: Reader, signal?: AbortSignal): [Request | Response, string] {
   const method = frame.text();
@@ -28,15 +31,22 @@ export function readRequest(frame: Reader, signal?: AbortSignal): [Request | Res
   }
   const bytes = frame.bytes();
   const body = bytes.length === 0 || method === "GET" || method === "HEAD" ? null : bytes;
+  const isRouted = frame.optionalFlag();
   try {
-    return [signal ? abortableRequestOf(url, method, headers, body, signal) : requestOf(url, method, headers, body), remoteAddress];
+    const request = signal ? abortableRequestOf(url, method, headers, body, signal) : requestOf(url, method, headers, body);
+    if (isRouted) {
+      routed.add(request);
+    }
+    return [request, remoteAddress];
   } catch {
     return [new Response("the request has a method, a host or a header that the app cannot be given\n", { status: 400 }), remoteAddress];
   }
 }
 
-export function sendHead({ run, cell }: Occasion, url: string, status: number, headers: Headers): void {
-  const fields = [...headers].flatMap((field) => (field[0] === "location" ? locationFields(field[1], url, cell) : [field]));
+export function sendHead({ run, cell }: Occasion, request: Request | Response, status: number, headers: Headers): void {
+  const fields = [...headers].flatMap((field) =>
+    field[0] === "location" && !routed.has(request) ? locationFields(field[1], request.url, cell) : [field],
+  );
   const frame = run.frame(Type.head).uint(status);
   frame.uint(2 * fields.length);
   for (const [name, value] of fields) {
@@ -50,7 +60,7 @@ function sendAnswer(occasion: Occasion, request: Request | Response, answer: Res
   if (answer.type === "error") {
     throw new TypeError("Response.error() is no answer");
   }
-  sendHead(occasion, request.url, answer.status, answer.headers);
+  sendHead(occasion, request, answer.status, answer.headers);
   const text = textOf(answer);
   if (text !== undefined && text.length < partBytes) {
     return { data: text, status: answer.status };
@@ -149,6 +159,6 @@ export async function admitRequest(occasion: Occasion, frame: Reader): Promise<O
   if (typeof verdict?.caller !== "string") {
     throw new TypeError(`admit must return the caller's name or a Response, and returned ${typeName(verdict)}`);
   }
-  sendHead(occasion, request.url, 0, new Headers(verdict.headers));
+  sendHead(occasion, request, 0, new Headers(verdict.headers));
   return { ok: true, caller: verdict.caller };
 }

@@ -186,6 +186,11 @@ export class Reader {
     return this.#at - bytes;
   }
 
+  /** Reads a last flag, which is left out unless it is set. */
+  optionalFlag(): boolean {
+    return this.#at < this.#frame.length && this.flag();
+  }
+
   flag(): boolean {
     return this.#frame.readUInt8(this.#take(1)) !== 0;
   }

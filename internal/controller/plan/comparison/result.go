@@ -16,7 +16,7 @@ const maxDifferences = 300
 
 // sumUp adds what has been found to a comparison that says what has not.
 func (m Memo) sumUp(s subject, result fleet.Comparison) *fleet.Comparison {
-	var found []compare.Difference
+	found := s.movedRoutes()
 	if m.try.newKeepsExiting() {
 		found = append(found, compare.Difference{Route: processRoute, Spot: compare.Spot{Path: string(compare.Exits), Kind: compare.Exits}, Samples: exitsToDiffer, Compared: exitsToDiffer})
 	}

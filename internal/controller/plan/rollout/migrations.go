@@ -37,7 +37,11 @@ func Admit(f *diagnose.Fleet, next fleet.Progress) (fleet.Progress, Admission) {
 	next.HadRuns = next.HadRuns || n.Report.Schema.Runs
 	if lax := laxReader(f); lax != nil {
 		a.withheld = *lax
-		return lax.judge(f, next), a
+		return judgeSettings(f, next, lax.String()), a
+	}
+	if unable := cannotRoute(f, n); unable != nil {
+		a.withheld = *unable
+		return judgeSettings(f, next, unable.String()), a
 	}
 	a.list = n.Report.Migrations.List
 	a.unsaved = !f.Record.Progress.Migrations.Covers(a.list)

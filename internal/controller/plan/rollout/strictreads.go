@@ -24,10 +24,10 @@ func laxReader(f *diagnose.Fleet) *readsLaxly {
 	return &readsLaxly{n.Name}
 }
 
-// judge ends a rollout that could never go on. A release that has had every cell is sound, and that node is given up.
-func (r readsLaxly) judge(f *diagnose.Fleet, next fleet.Progress) fleet.Progress {
+// judgeSettings ends a rollout that could never go on. A release that has had every cell is sound, and its node is given up.
+func judgeSettings(f *diagnose.Fleet, next fleet.Progress, why string) fleet.Progress {
 	if number := f.Newest.Number; next.Verdict(number) == "" && next.LastCompleted() != number {
-		return next.After(number, fleet.Judged{Verdict: "settings: " + r.String()})
+		return next.After(number, fleet.Judged{Verdict: "settings: " + why})
 	}
 	return next
 }

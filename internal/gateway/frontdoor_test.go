@@ -1,0 +1,123 @@
+package gateway
+
+import (
+	"bytes"
+	"context"
+	"fmt"
+	"net/http"
+	"os"
+	"strings"
+	"testing"
+
+	"sluice.dev/sluice/internal/base/bucket"
+	"sluice.dev/sluice/internal/protocol/assets"
+	"sluice.dev/sluice/internal/protocol/cluster"
+	"sluice.dev/sluice/internal/protocol/courier/couriertest"
+	"sluice.dev/sluice/internal/protocol/fleet"
+	"sluice.dev/sluice/internal/protocol/link"
+	"sluice.dev/sluice/internal/protocol/paths"
+	"sluice.dev/sluice/internal/protocol/program"
+	"sluice.dev/sluice/internal/protocol/routes"
+	"sluice.dev/sluice/internal/testkit"
+)
+
+// upload stores files whose names and contents come in turn, and returns their digest.
+func (w *world) upload(files ...string) string {
+	folder := testkit.Must(os.OpenRoot(w.t.TempDir()))
+	defer folder.Close()
+	for i := 0; i < len(files); i += 2 {
+		testkit.Must(0, folder.WriteFile(files[i], []byte(files[i+1]), 0o644))
+	}
+	archive := testkit.Must(program.OfBundle(testkit.Must(assets.Pack(folder, "index.html")), ""))
+	var stored bytes.Buffer
+	testkit.Must(0, archive.Compress(&stored))
+	testkit.Must(w.Store.Bucket.Put(w.t.Context(), cluster.ProgramKey(archive.Digest), stored.Bytes(), bucket.Condition{}))
+	return archive.Digest
+}
+
+// behind starts a gateway for the fleet "notes", which has had a release with each of some assets. Its node says what it was asked.
+func (w *world) behind(table paths.Table, archives ...string) {
+	f := fleet.Fleet{ID: "notes", Name: "notes"}
+	for i, digest := range archives {
+		f.Releases = append(f.Releases, fleet.Release{Number: i + 1, Config: fleet.Config{Limits: fleet.DefaultLimits(), Routes: table, Assets: digest}})
+		f.Progress = f.Progress.After(i+1, fleet.Completed{})
+	}
+	couriertest.Put(w.Fleets, fleet.Key(f.Name), f)
+	w.Publisher.SetFleet(routes.Describe(f))
+	w.Holder(1, func(_ context.Context, r *link.Request) *link.Response {
+		return couriertest.Answer(fmt.Sprint(r.Cell, " ", r.URI, " ", r.Routed))
+	})
+	w.Lead()
+	w.start(Config{})
+}
+
+// get takes the names and values of a header in turn.
+func (w *world) get(path string, header ...string) result {
+	r := w.request("notes", path, "")
+	r.Method = http.MethodGet
+	for i := 0; i < len(header); i += 2 {
+		r.Header.Set(header[i], header[i+1])
+	}
+	return w.do(r)
+}
+
+var rooms = paths.Table{{Path: "/rooms/{id}/*", Cell: "room.{id}"}}
+
+func TestAPathGetsAFileOrACellOrTheFallback(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t)
+	old := w.upload("index.html", "old page", "gone.html", "old page", "app.js", "old script", "chunk.js", "old chunk")
+	w.behind(rooms, old, w.upload("index.html", "new page", "app.js", "new script"))
+	for path, want := range map[string]string{
+		"/": "new page", "/app.js?v=1": "new script", "/chunk.js": "old chunk", "/settings/profile": "new page", "/room.a/": "new page",
+		"/rooms/a%20b/c.js?d": "room.a b /rooms/a%20b/c.js?d true",
+	} {
+		w.expect(w.get(path), 200, want)
+	}
+	w.expect(w.get("/gone.html", "Accept", "text/html"), 200, "new page")
+	w.expect(w.get("/missing.js"), 404, "no route or file")
+	w.expect(w.get("/rooms/a/../../app.js"), 400, "no segment . or ..")
+	w.expect(w.get("/rooms/%ff"), 400, "UTF-8")
+	w.expect(w.post("notes", "/room.a/", "x"), 404, "no route or file")
+	w.expect(w.post("notes", "/app.js", ""), 404, "no route or file")
+	w.expect(w.post("notes", "/rooms/a", "x"), 200, "room.a /rooms/a true")
+}
+
+func TestAssetsAreCompressedAndCanBeCachedAndResumed(t *testing.T) {
+	t.Parallel()
+	w, script := newWorld(t), strings.Repeat("0123456789", 100_000)
+	w.behind(nil, w.upload("index.html", "page", "app.js", script, "a.woff2", "font"))
+	w.expect(w.get("/ada/notes"), 200, "ada /ada/notes false")
+	w.expect(w.get("/app.js"), 200, script)
+	for path, want := range map[string]string{"/": "text/html", "/app.js": "javascript", "/a.woff2": "font/woff2"} {
+		if got := w.get(path).header.Get("Content-Type"); !strings.Contains(got, want) {
+			t.Errorf("%s is %s", path, got)
+		}
+	}
+	short, plain := w.get("/app.js", "Accept-Encoding", "br, gzip;q=0.5"), w.get("/app.js", "Accept-Encoding", "gzip;q=0")
+	if h := short.header; h.Get("Content-Encoding") != "gzip" || h.Get("Content-Length") != fmt.Sprint(len(short.body)) || h.Get("Vary") == "" || h.Get("Cache-Control") != "no-cache" {
+		t.Errorf("the compressed file came with %v", h)
+	}
+	if plain.body != script || plain.header.Get("Etag") == short.header.Get("Etag") {
+		t.Errorf("the plain file came with %v", plain.header)
+	}
+	w.expect(w.get("/app.js", "If-None-Match", short.header.Get("Etag")), 304, "")
+	if part := w.get("/app.js", "Range", "bytes=3-5", "If-Range", plain.header.Get("Etag"), "Accept-Encoding", "gzip"); part.status != 206 || part.body != "345" {
+		t.Errorf("a range gave %d %.20q", part.status, part.body)
+	}
+}
+
+func TestAssetsThatCannotBeReadAreNotTakenForNone(t *testing.T) {
+	t.Parallel()
+	lost := strings.Repeat("0", 64)
+	w := newWorld(t)
+	w.behind(rooms, lost)
+	w.expect(w.get("/app.js"), 503, "assets")
+	w.expect(w.post("notes", "/rooms/a", "x"), 200, "room.a")
+
+	w = newWorld(t)
+	w.behind(rooms, lost, w.upload("index.html", "page"))
+	w.expect(w.get("/chunk.js"), 503, "assets")
+	w.expect(w.get("/about"), 200, "page")
+	w.expect(w.get("/rooms/a"), 200, "room.a")
+}

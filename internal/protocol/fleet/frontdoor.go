@@ -1,0 +1,113 @@
+package fleet
+
+import (
+	"fmt"
+	"io/fs"
+	"slices"
+
+	"sluice.dev/sluice/internal/protocol/paths"
+)
+
+// This file has the routes and the assets of releases, and which of them gateways go by. docs/front-door.md gives the rules to users.
+
+// Assets says which static files a deploy takes along. They become the Config.Assets of its release.
+type Assets struct {
+	Dir string `json:"dir" yaml:"dir"`
+	// Fallback is the file for a page that is neither a file nor a cell's.
+	Fallback string `json:"fallback,omitempty" yaml:"fallback"`
+}
+
+// frontDoorProblem is like problem. Dir may not leave the app's folder, or whoever applies a file could read a deployer's disk.
+func (f File) frontDoorProblem() (key, want string) {
+	isInside := func(path string) bool { return fs.ValidPath(path) && path != "." }
+	switch {
+	case f.Assets != Assets{} && !isInside(f.Assets.Dir):
+		return "assets.dir", "want a folder inside the app's, such as public or web/dist"
+	case f.Assets.Fallback != "" && !isInside(f.Assets.Fallback):
+		return "assets.fallback", "want a file inside that folder, such as index.html"
+	case len(f.Routes) > paths.MostRoutes:
+		return "routes", fmt.Sprintf("want at most %d", paths.MostRoutes)
+	}
+	for i, route := range f.Routes {
+		if key, want := route.Problem(); want != "" {
+			return fmt.Sprintf("routes[%d].%s", i, key), want
+		}
+	}
+	return "", ""
+}
+
+// WithAssets returns the fleet with the assets that its next release will have. The caller must make that release.
+func (f Fleet) WithAssets(digest string) (Fleet, error) {
+	if digest == "" && f.Spec.Assets.Dir != "" {
+		return f, invalid("the fleet file of %s names assets, and this deploy brings none", f.Name)
+	}
+	f.Config.Assets = digest
+	return f, nil
+}
+
+// FrontDoor is what gateways go by, in a fleet that has routes or assets.
+type FrontDoor struct {
+	// Routes and Assets are those of the last release to reach every cell, or of a rollback that is on its way.
+	// So no page comes before the cells that it will call.
+	Routes paths.Table `json:"routes,omitempty"`
+	Assets string      `json:"assets,omitempty"`
+	// Apart has the other routes of releases that may have cells, newest first. They count for the paths that they send to those cells.
+	Apart []ReleaseRoutes `json:"apart,omitempty"`
+	// OtherAssets are those that pages may still name, or already do. No page is served from them.
+	OtherAssets []string `json:"otherAssets,omitempty"`
+}
+
+// ReleaseRoutes are those of one release.
+type ReleaseRoutes struct {
+	Release int         `json:"release"`
+	Routes  paths.Table `json:"routes,omitempty"`
+}
+
+// mostOtherAssets bounds a gateway's memory for one fleet.
+const mostOtherAssets = 3
+
+// FrontDoor is nil if a path's first segment names its cell, and there are no files.
+func (f Fleet) FrontDoor() *FrontDoor {
+	live, found := f.lastRelease(func(r Release) bool { return f.Progress.Reached(r.Number) || r.SkipsStops() })
+	if !found {
+		live = f.Newest()
+	}
+	door := FrontDoor{Routes: live.Config.Routes, Assets: live.Config.Assets}
+	keep := func(r Release) {
+		if a := r.Config.Assets; a != "" && a != door.Assets && !slices.Contains(door.OtherAssets, a) && len(door.OtherAssets) < mostOtherAssets {
+			door.OtherAssets = append(door.OtherAssets, a)
+		}
+	}
+	// A change of settings does not displace the last deploy's files.
+	last, _ := f.lastRelease(func(r Release) bool {
+		return r.Number < live.Number && (f.Progress.Reached(r.Number) || r.SkipsStops()) && (r.Digest != live.Digest || r.Config.Assets != door.Assets)
+	})
+	keep(last)
+	for _, r := range slices.Backward(f.Releases) {
+		if r.Number <= live.Number && !f.Progress.Keeps(r.Number) {
+			continue
+		}
+		if !slices.Equal(r.Config.Routes, door.Routes) {
+			door.Apart = append(door.Apart, ReleaseRoutes{r.Number, r.Config.Routes})
+		}
+		// A release that waits for its first step has shown nobody anything.
+		if rollout := f.Progress.Rollout; r.Number < live.Number || rollout.Release == r.Number && rollout.Steps > 0 || f.Progress.State(r.Number).Passed > 0 {
+			keep(r)
+		}
+	}
+	if len(door.Routes)+len(door.Assets)+len(door.Apart)+len(door.OtherAssets) == 0 {
+		return nil
+	}
+	return &door
+}
+
+// CellOf returns the cell for a path's segments, and whether a route has chosen it. releaseOf says which release a cell is on.
+func (d *FrontDoor) CellOf(segments []string, releaseOf func(cell string) int) (cell string, routed, found bool) {
+	for _, apart := range d.Apart {
+		if cell, _, found := apart.Routes.Match(segments); found && releaseOf(cell) == apart.Release {
+			return cell, len(apart.Routes) > 0, true
+		}
+	}
+	cell, _, found = d.Routes.Match(segments)
+	return cell, len(d.Routes) > 0, found
+}

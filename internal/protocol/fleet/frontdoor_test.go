@@ -1,0 +1,104 @@
+package fleet
+
+import (
+	"fmt"
+	"slices"
+	"strings"
+	"testing"
+
+	"sluice.dev/sluice/internal/protocol/compare"
+)
+
+func TestAFileWithABadFrontDoorIsRefused(t *testing.T) {
+	for file, want := range map[string]string{
+		"assets: {dir: ../x}":                        "line 2: assets.dir",
+		"assets: {dir: /srv}":                        "assets.dir",
+		"assets: {dir: .}":                           "assets.dir",
+		"assets: {fallback: index.html}":             "assets.dir",
+		"assets: {dir: public, fallback: ../a}":      "assets.fallback",
+		`routes: [{path: "/a/{id}", cell: "{who}"}]`: "routes[0].cell: the path has no {who}",
+		"routes: [{cell: a}]":                        "routes[0].path",
+	} {
+		if _, err := ParseFile([]byte("name: notes\n" + file)); err == nil || !strings.Contains(err.Error(), want) {
+			t.Errorf("%s: got %v, want %q", file, err, want)
+		}
+	}
+}
+
+func (w *week) deployWith(program, assets string) {
+	w.do(w.WithAssets(assets))
+	w.deploy(program)
+}
+
+func TestAssetsGoWithTheirRelease(t *testing.T) {
+	w := &week{t: t}
+	expect := func(when, want string) {
+		t.Helper()
+		if door := w.FrontDoor(); fmt.Sprint(door.Assets, " ", door.OtherAssets) != want {
+			t.Errorf("%s: got %+v, want %s", when, door, want)
+		}
+	}
+	w.do(w.apply("name: notes\nassets: {dir: public}"))
+	if _, err := w.WithAssets(""); err == nil || w.FrontDoor() != nil {
+		t.Error("a deploy may leave out the assets, or there are some before it")
+	}
+	w.deployWith("p", "a")
+	w.end()
+	w.deployWith("p", "b")
+	expect("before the first step", "a []")
+	w.Progress.Rollout = Rollout{Release: 2, Steps: 1}
+	expect("during the rollout", "a [b]")
+	w.end()
+	w.do(w.EditEnv(Edit{Set: map[string]string{"A": "1"}}, monday))
+	w.end()
+	expect("after a change of settings", "b [a]")
+	w.do(w.Rollback(1, monday))
+	expect("as a rollback begins", "a [b]")
+
+	next, _ := w.WithAssets("c")
+	w.Fleet = Order{}.Queue(w.Fleet, next.Deploy("q", "", Options{}, monday), "request", monday)
+	if w.Config.Assets != "a" || !slices.Contains(w.Programs(), "c") || !slices.Contains(w.Programs(), "b") {
+		t.Errorf("with a deploy queued, the fleet has %q and keeps %q", w.Config.Assets, w.Programs())
+	}
+	w.end()
+	w.Fleet, _ = w.Upkeep(monday, false)
+	w.end(Kept{"acme", 2})
+	expect("after the queued deploy, with a group held", "c [a b]")
+}
+
+func TestACellGetsPathsByTheRoutesOfItsOwnRelease(t *testing.T) {
+	w := &week{t: t}
+	on := map[string]int{}
+	expect := func(path, want string) {
+		t.Helper()
+		cell, routed, _ := w.FrontDoor().CellOf(strings.Split(path, "/"), func(cell string) int { return on[cell] })
+		if got := fmt.Sprint(cell, " ", routed); got != want {
+			t.Errorf("/%s: got %q, want %q", path, got, want)
+		}
+	}
+	w.do(w.apply("name: notes"))
+	w.deploy("p")
+	if w.end(); w.FrontDoor() != nil {
+		t.Error("a plain fleet has a front door")
+	}
+	w.do(w.apply("name: notes\nroutes: [{path: '/r/{id}', cell: 'room.{id}'}]"))
+	on["room.a"], on["room.b"], on["acme"], on["ada"] = 2, 1, 1, 2
+	expect("r/a", "room.a true")
+	expect("r/b", "r false")
+	expect("ada/x", "ada false")
+	w.end(Kept{"acme", 1})
+	expect("r/b", "room.b true")
+	expect("ada/x", " true")
+	expect("acme/x", "acme false")
+	if w.do(w.Rollback(0, monday)); w.FrontDoor() != nil {
+		t.Error("the routes outlast a rollback")
+	}
+}
+
+func TestAMovedRouteIsNoSuspectOfTheNextComparison(t *testing.T) {
+	moved := compare.Difference{Route: "/r/{id}", Spot: compare.Spot{Path: "cell", Kind: compare.OtherCell}}
+	p := Progress{Rollout: Rollout{Release: 2, Comparison: &Comparison{Differences: []compare.Difference{moved}, Unaccepted: 1}}}
+	if suspects := p.Suspects(); len(suspects) > 0 {
+		t.Errorf("the next comparison waits for a sample of %q", suspects)
+	}
+}

@@ -1,0 +1,75 @@
+package paths
+
+import (
+	"fmt"
+	"slices"
+)
+
+// Move is a route of an old table, some of whose paths a new table serves otherwise.
+type Move struct {
+	// Route is its path. From and To are for people.
+	Route, From, To string
+}
+
+// MovesTo returns the routes whose paths next sends to another cell or to none, or shows to the app in another form. It needs no real path:
+// routes tell paths apart only by their lengths and their fixed segments, so one made-up path stands for all that two routes share.
+func (t Table) MovesTo(next Table) (moves []Move) {
+	if slices.Equal(t, next) {
+		return nil
+	}
+	for _, path := range t.examples(next) {
+		was, old, served := t.Match(path)
+		now, by, stays := next.Match(path)
+		move := Move{Route: old.Path, From: old.Cell, To: by.Cell}
+		switch {
+		case !served:
+			continue
+		case !stays:
+			move.To = "no cell"
+		case was != now:
+			move.To += " by " + by.Path
+		case (len(t) == 0) != (len(next) == 0):
+			move.To += ", and the app sees another path"
+		default:
+			continue
+		}
+		if !slices.Contains(moves, move) {
+			moves = append(moves, move)
+		}
+	}
+	return moves
+}
+
+func (t Table) orFirstSegment() Table {
+	if len(t) == 0 {
+		return Table{firstSegment}
+	}
+	return t
+}
+
+// examples has, for each route of t with each of next and with none, the least special path of each length that both could match.
+func (t Table) examples(next Table) (all [][]string) {
+	for _, old := range t.orFirstSegment() {
+		for _, other := range append(slices.Clip(next.orFirstSegment()), old) {
+			for length := 1; length <= MostSegments+1; length++ {
+				path := make([]string, length)
+				for i := range path {
+					path[i] = fmt.Sprintf("{%d}", i) // No fixed segment has a brace.
+				}
+				other.fix(path)
+				old.fix(path)
+				all = append(all, path)
+			}
+		}
+	}
+	return all
+}
+
+// fix gives a path the route's fixed segments.
+func (r Route) fix(path []string) {
+	for i, segment := range r.segments() {
+		if i < len(path) && segment != rest && !isPlaceholder(segment) {
+			path[i] = segment
+		}
+	}
+}

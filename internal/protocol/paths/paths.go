@@ -1,0 +1,124 @@
+// Package paths says which cell a request's path goes to, under a release's routes. It does no I/O.
+package paths
+
+import (
+	"fmt"
+	"net/url"
+	"regexp"
+	"slices"
+	"strings"
+
+	"sluice.dev/sluice/internal/protocol/keyspace"
+)
+
+const (
+	// MostRoutes, MostSegments and mostBytes bound a table, which each release in the fleet's record has a copy of.
+	MostRoutes, MostSegments = 32, 12
+	mostBytes                = 128
+	// Since is the protocol from which nodes take routed requests.
+	Since = 7
+	rest  = "*"
+)
+
+// Route sends the paths that match Path to a cell. In Path, {name} stands for one segment, and a last * for any number. Cell may repeat the names.
+type Route struct {
+	Path string `json:"path" yaml:"path"`
+	Cell string `json:"cell" yaml:"cell"`
+}
+
+// Table is a release's routes. The first that matches counts. In an empty table, a path's first segment names its cell.
+type Table []Route
+
+var placeholder = regexp.MustCompile(`\{[A-Za-z][A-Za-z0-9_]*\}`)
+
+func isPlaceholder(segment string) bool { return strings.HasPrefix(segment, "{") }
+
+func (r Route) segments() []string { return strings.Split(r.Path[1:], "/") }
+
+// Problem says which key of a route is wrong and what is wanted there. Both are empty if the route is sound.
+func (r Route) Problem() (key, want string) {
+	if !strings.HasPrefix(r.Path, "/") || len(r.Path) > mostBytes || len(r.segments()) > MostSegments {
+		return "path", fmt.Sprintf(`want a path such as "/rooms/{id}/*", of at most %d bytes and %d segments`, mostBytes, MostSegments)
+	}
+	segments := r.segments()
+	for i, segment := range segments {
+		switch last := i == len(segments)-1; {
+		case last && (segment == rest || segment == ""):
+		case segment != "" && placeholder.FindString(segment) == segment:
+			if slices.Contains(segments[:i], segment) {
+				return "path", segment + " is there twice"
+			}
+		case strings.ContainsAny(segment, "{}*"):
+			return "path", "a {name} must be a whole segment, and * the whole of the last one"
+		case segment == "", isDots(segment), strings.ContainsAny(segment, "%?#"):
+			return "path", "want no empty segment, no . or .., and no %, ? or #"
+		}
+	}
+	for _, name := range placeholder.FindAllString(r.Cell, -1) {
+		if !slices.Contains(segments, name) {
+			return "cell", "the path has no " + name
+		}
+	}
+	example := placeholder.ReplaceAllString(r.Cell, "x")
+	if len(r.Cell) > mostBytes || strings.ContainsAny(example, "{}") || keyspace.CheckName(example) != nil {
+		return "cell", fmt.Sprintf(`want a cell's name such as "room.{id}", of at most %d bytes`, mostBytes)
+	}
+	return "", ""
+}
+
+func isDots(segment string) bool { return segment == "." || segment == ".." }
+
+// Split returns the decoded segments of a path as a client sent it. It fails for one that an app could take for another path.
+func Split(path string) (segments []string, ok bool) {
+	path, ok = strings.CutPrefix(path, "/")
+	segments = strings.Split(path, "/")
+	for i, segment := range segments {
+		decoded, err := url.PathUnescape(segment)
+		if err != nil || isDots(decoded) {
+			return nil, false
+		}
+		segments[i] = decoded
+	}
+	return segments, ok
+}
+
+// Match returns the cell of a path's segments, whose name has yet to be checked, and the route that chose it.
+func (t Table) Match(segments []string) (cell string, by Route, found bool) {
+	if len(t) == 0 {
+		return segments[0], firstSegment, segments[0] != ""
+	}
+	for _, r := range t {
+		if r.matches(segments) {
+			return r.cellOf(segments), r, true
+		}
+	}
+	return "", Route{}, false
+}
+
+// firstSegment is what an empty table does.
+var firstSegment = Route{Path: "/{cell}/*", Cell: "{cell}"}
+
+func (r Route) matches(segments []string) bool {
+	for wanted := range strings.SplitSeq(r.Path[1:], "/") {
+		switch {
+		case wanted == rest:
+			return true
+		case len(segments) == 0, isPlaceholder(wanted) && segments[0] == "", !isPlaceholder(wanted) && segments[0] != wanted:
+			return false
+		}
+		segments = segments[1:]
+	}
+	return len(segments) == 0
+}
+
+// cellOf reads Cell once, so a value that looks like a {name} stays as it is.
+func (r Route) cellOf(segments []string) (cell string) {
+	for left := r.Cell; ; {
+		open, end := strings.IndexByte(left, '{'), strings.IndexByte(left, '}')
+		if open < 0 {
+			return cell + left
+		}
+		before, _, _ := strings.Cut(r.Path, left[open:end+1])
+		cell, left = cell+left[:open]+segments[strings.Count(before, "/")-1], left[end+1:]
+	}
+}

@@ -38,6 +38,23 @@ A limiter for the whole client, as in the AWS SDK's adaptive mode, was not built
 
 Jitter is drawn from the caller's clock reading. Each simulated process has its own, so a seed still replays.
 
+## One write a second to a key
+
+R2 and Google have this limit. A prototype's study, on 12 real nodes, saw a failover's longest wait go from about 1 s to over 4 s, and proposed to claim further ahead and to merge a fence's swaps.
+The simulation now has such a store (`Queue.RestKeys`). With 16 nodes and 1,000 requests a second, in virtual time:
+
+| | no limit | limit | limit, and a note that moves |
+| --- | --- | --- | --- |
+| longest wait after a node is killed, s | 0.2 to 0.3 | 3.0 to 3.9 (five kills) | 1.3, 1.3 and 2.4 |
+| a rollout, s | 0.5 | 7.8 and 9.6 | 8.5 |
+
+- **Most of the wait was not the fence.** The taker wrote its note under `reached/` three times as its leases came, and writes wait for that note. A note whose change is throttled now goes on under a new key.
+  Readers always listed them all. Nothing changes on a store that does not throttle.
+- **The fence's swaps were not merged.** It freezes the lost node's record, and then writes the log's end there, a second later. The freeze must come before the lanes are read, and the end is known only after.
+  Serving before the end is recorded would leave the seal as its only copy. I expected that to keep every failover under 2 s, but a node that has just written its own record makes the freeze wait too.
+- **Claiming further ahead was tried and left out.** With every remaining node named in each claim, the rollout took 7.1 s for 8.5 s, in one run. Nodes' records were refused 437 times and the fleet's 63:
+  a handoff now writes the giver's and the heir's records several times. Its requests still waited only 53 ms.
+
 ## The probe
 
 It raced only `If-Match`, and only in a bucket that had no `probe` object yet. Now every role races both conditions on keys of its own at

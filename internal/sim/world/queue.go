@@ -32,6 +32,8 @@ type Queue struct {
 	partCost, partFree time.Duration
 	// rations has those of reads and of writes. Nil is no limit.
 	rations [2]*rate.Limiter
+	// resting, unless nil, has when each key may be written again.
+	resting map[string]time.Duration
 }
 
 // The indexes of rations.
@@ -47,6 +49,13 @@ func (q *Queue) Ration(reads, writes float64) {
 	for i, most := range [...]float64{reading: reads, writing: writes} {
 		q.rations[i] = rate.NewLimiter(rate.Limit(most), int(min(most, math.MaxInt32)))
 	}
+}
+
+// RestKeys has the store throttle a write within a second of the last to the same key, as R2 and Google do.
+func (q *Queue) RestKeys() {
+	q.mu.Lock()
+	defer q.mu.Unlock()
+	q.resting = map[string]time.Duration{}
 }
 
 // Starve has one of the store's processes, which has one in parts of the keys, take so long over each request. Zero ends that.
@@ -141,7 +150,16 @@ func (q *Queue) Put(ctx context.Context, key string, data []byte, when bucket.Co
 	if err := q.wait(ctx, writing, len(data), key); err != nil {
 		return "", err
 	}
-	return q.Bucket.Put(ctx, key, data, when)
+	q.mu.Lock()
+	defer q.mu.Unlock()
+	if q.Clock.Now() < q.resting[key] {
+		return "", bucket.ErrThrottled
+	}
+	etag, err := q.Bucket.Put(ctx, key, data, when)
+	if err == nil && q.resting != nil {
+		q.resting[key] = q.Clock.Now() + time.Second
+	}
+	return etag, err
 }
 
 // Delete implements bucket.Bucket.

@@ -50,10 +50,30 @@ Three more changes were tried on the last row, and not kept. None brought the mi
 
 A wrong guess cost some time: the heap had three times as many bodies as the link's pool should allow, and that was taken for a leak in the pool of workers. The pool's size still had the floor.
 
+## Fixed costs, and a collector that is behind
+
+The mix was measured again, on a machine whose load went from 20 to 430. So rows compare poorly, and only the last step is clear.
+
+| | peak, MiB |
+| --- | --- |
+| before, at a load of 20 to 50 | 259, 375, 345 |
+| the engine and the link divide the memory less 96 MiB, and Go's limit is 168 MiB | 318, 315, 325 |
+| only the engine does, and long bodies wait for a collection while Go is over its limit | 349, 319 |
+| that, and less garbage from packs | 325, 331, 328, 307 |
+| **that, with the link's smaller pools again** | 256, 258, 261, 267 |
+
+In the second row, profiles had 105 to 120 MB alive while Go counted 170 to 230. Bytes need no marking, so their allocation is not slowed, and all that is allocated during a late collection outlives it.
+[Waiting for the collector](../internal/base/headroom/headroom.go) was meant to end that. **Our guess that it would do alone was wrong:** with the old pools, what was really alive reached Go's limit.
+Encoding packs made 29% of all garbage. A block of noise now allocates 320 KB, where it took 945 (`BenchmarkEncodeABlockOfNoise`). The last row was not run without one of those two.
+
+**Cost.** A node of 256 MiB has five eighths of its cache and tails. In the mix it refused 24 uploads after their 10 s, where it had refused 1 to 6 on a quieter machine and 12 to 26 on one as busy.
+Uploads of 8 MB are now read one at a time there. A flood of them peaked at 172 MiB and had 56 of 177 refused, where on the quieter machine it had peaked at 212 with 7 of 136. One of 1 MB peaked at 213.
+Nodes of 1 GiB or more keep their shares, and so do those of up to 128 MiB, which cannot fit anyway.
+
 ## What is left
 
-- **The test still fails for uploads of 1 MB and for the mix.** In a profile of the mix at 246 MB, commits on their way to the log had about 85 MB in four forms, the zstd coders about 30, bodies 39,
-  running handlers 20, the cache 21 and buffers for writing 16. The engine's budgets are shares of all the memory, and leave nothing for what does not scale with it.
+- **The test still fails for the mix,** by up to 11 MiB, and its cache is not full. In an earlier profile of the mix at 246 MB, commits on their way to the log had about 85 MB in four forms, the zstd coders about 30, bodies 39,
+  running handlers 20, the cache 21 and buffers for writing 16.
 - One upload of 64 MiB works on such a node, but takes it to between 406 and 472 MiB. SQLite alone holds the value twice.
 - Reads are counted only from 24 MiB on, so many handlers that each read 8 MB at once are not bounded. That has not been measured.
 - A slow handler with a large body keeps others with large bodies waiting. On a node of 256 MiB, one of 8 MB is enough.

@@ -7,6 +7,7 @@ import (
 	"sync/atomic"
 
 	"sluice.dev/sluice/internal/protocol/control"
+	"sluice.dev/sluice/internal/protocol/launch"
 )
 
 // programBytes is the memory that the process held when it became a node, such as a model that main had loaded.
@@ -19,11 +20,12 @@ func liveBytes() int64 {
 	return int64(memory[0].Value.Uint64() + memory[1].Value.Uint64())
 }
 
-// budgetMemory measures the program's own memory, and gives Go's heap that and three quarters of the rest. SQLite's memory is
+// budgetMemory measures the program's own memory, and gives Go's heap that and three quarters of the rest, less the program's text. SQLite's memory is
 // outside the heap, and has three copies of each lane's value. With a limit below the program's own, Go would collect without pause.
 func budgetMemory(limit int64) {
+	const textBytes = 32 << 20
 	runtime.GC()
 	usage := control.Usage{MemoryLimit: limit, ProgramBytes: liveBytes()}
 	programBytes.Store(usage.ProgramBytes)
-	debug.SetMemoryLimit(usage.ProgramBytes + usage.MemoryForLoad()/4*3)
+	debug.SetMemoryLimit(usage.ProgramBytes + launch.Less(usage.MemoryForLoad(), textBytes)/4*3)
 }

@@ -178,7 +178,7 @@ func (n *Node) Mount(mux *http.ServeMux) {
 	registry := telemetry.NewRegistry()
 	registry.MustRegister(collector{n})
 	telemetry.Mount(mux, withApp{registry, n.Kernel.Runtime, func() string { return n.Kernel.Stamp().Release }})
-	n.links = link.Mount(mux, n, link.Limits{BodyBytes: max(n.Kernel.Limits.BodyBytes, delivery.MaxParcelBytes), MemoryBytes: n.Kernel.Scheduler.Memory.Limit()})
+	n.links = link.Mount(mux, n, link.Limits{BodyBytes: max(n.Kernel.Limits.BodyBytes, delivery.MaxParcelBytes), MemoryBytes: n.Kernel.Limits.SharedBytes() / 4})
 	n.links.OnPause, n.links.Renew, n.links.TooLarge = n.doubt, n.renew, n.Admission.TooLarge
 }
 

@@ -20,7 +20,7 @@ import (
 // StartNode starts the engine of a real node, and serves its peers on mux.
 func StartNode(ctx context.Context, c launch.Config, b bucket.Bucket, mux *http.ServeMux) (*Engine, error) {
 	client := rpc.NewClient(c.Credentials)
-	tuning := DefaultTuning(c.Limits.MemoryBytes, c.Limits.DiskBytes)
+	tuning := DefaultTuning(c.Limits.SharedBytes(), c.Limits.DiskBytes)
 	if tuning.StoredBytes = c.Limits.StoredBytes; c.Confined {
 		// A preview has one range. If history filled its quota in the store, it could not even append to its log.
 		tuning.HistoryBytes = tuning.StoredBytes / 4

@@ -61,10 +61,19 @@ func encodeBlock(extents []patch.Extent) encoded {
 
 // shrink compresses a plain block, if it has so many bytes and that helps.
 func shrink(raw []byte, from int) []byte {
-	if len(raw) >= from {
-		if small := squeeze.Append(append(make([]byte, 0, len(raw)), compressed), raw[1:]); len(small) < len(raw) {
-			return small
-		}
+	if len(raw) < from {
+		return raw
+	}
+	return shrinkInto(make([]byte, 0, len(raw)+frameBytes), raw)
+}
+
+// frameBytes is more than zstd adds to bytes that it cannot compress. Without room for it, they would all be copied once more.
+const frameBytes = 64
+
+// shrinkInto returns raw, or a shorter form of it in scratch.
+func shrinkInto(scratch, raw []byte) []byte {
+	if small := squeeze.Append(append(scratch[:0], compressed), raw[1:]); len(small) < len(raw) {
+		return small
 	}
 	return raw
 }

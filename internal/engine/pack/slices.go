@@ -42,10 +42,13 @@ func SlicesOf(from, to int64) SliceSet {
 // encodeSliced encodes the extents of one window as slices.
 func encodeSliced(extents []patch.Extent) encoded {
 	block := encoded{slices: new(SliceLengths), data: make([]byte, 0, patch.Patch{Extents: extents}.Bytes()+16*slicesPerBlock)}
-	var raw []byte
+	raw, scratch := make([]byte, 0, SliceSize+frameBytes), make([]byte, 0, SliceSize+2*frameBytes)
 	for number, inside := range patch.Windows(extents, SliceSize) {
 		raw = patch.AppendExtents(append(raw[:0], plain), inside)
-		payload := shrink(raw, compressFrom)
+		payload := raw
+		if len(raw) >= compressFrom {
+			payload = shrinkInto(scratch, raw)
+		}
 		block.checksum = crc32.Update(block.checksum, castagnoli, payload)
 		block.data = append(append(block.data, payload...), make([]byte, checksumBytes)...)
 		block.slices[number%slicesPerBlock] = uint16(len(payload) + checksumBytes)

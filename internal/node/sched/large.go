@@ -7,6 +7,7 @@ import (
 
 	"golang.org/x/sync/semaphore"
 
+	"sluice.dev/sluice/internal/base/headroom"
 	"sluice.dev/sluice/internal/protocol/launch"
 	"sluice.dev/sluice/internal/protocol/link"
 )
@@ -116,5 +117,6 @@ func (u Uploads) Enter(ctx context.Context, bytes int64) (leave func(), _ error)
 	if err := u.room.Acquire(ctx, bytes); err != nil {
 		return nil, errNoSlot
 	}
+	headroom.Await(ctx)
 	return sync.OnceFunc(func() { u.room.Release(bytes) }), nil
 }

@@ -7,6 +7,7 @@ import (
 
 	"golang.org/x/sync/semaphore"
 
+	"sluice.dev/sluice/internal/base/headroom"
 	"sluice.dev/sluice/internal/base/quota"
 )
 
@@ -54,5 +55,6 @@ func (in intake) await(ctx context.Context, cell string, bytes int64) (release f
 		release()
 		return nil, errNoIntake
 	}
+	headroom.Await(ctx)
 	return release, nil
 }

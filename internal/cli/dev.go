@@ -116,6 +116,6 @@ func announceDev(ctx context.Context, cmd *cobra.Command, g *globals, f dev.Flee
 		address = ownURL
 	}
 	return report(cmd, g, map[string]string{"fleet": f.Name, "url": address, "context": f.ContextFile}, func(w io.Writer) {
-		fmt.Fprintf(w, "%s answers at %s/CELL/PATH. Interrupt this command to stop it.\n", f.Name, address)
+		fmt.Fprintf(w, "%s answers at %s/%s. Interrupt this command to stop it.\n", f.Name, address, textIf(!f.Routed, "CELL/PATH"))
 	})
 }

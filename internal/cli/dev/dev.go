@@ -44,6 +44,8 @@ type Options struct {
 type Fleet struct {
 	Name, ContextFile string
 	Cluster           cluster.Context
+	// Routed says that its file had routes at the start.
+	Routed bool
 }
 
 // run is Options, and the fleet once its cluster is ready.
@@ -69,7 +71,7 @@ func Run(ctx context.Context, o Options) error {
 	if o.Once {
 		ctx, orders = readOrders(ctx, o.Orders)
 	}
-	r := &run{Options: o, Fleet: Fleet{Name: file.Name, ContextFile: filepath.Join(o.Dir, "context.json")}}
+	r := &run{Options: o, Fleet: Fleet{Name: file.Name, Routed: len(file.Routes) > 0, ContextFile: filepath.Join(o.Dir, "context.json")}}
 	running, stop := context.WithCancel(ctx)
 	defer r.children.Wait()
 	defer stop()

@@ -221,6 +221,8 @@ when it was written. [The manual](../README.md#documentation) describes the prod
 | --- | --- |
 | [A few SQLite connections for all cells](sqlite-pool.md) |  |
 | [FTS5 and R*Tree on pooled connections](virtual-tables.md) |  |
+| [Packages and files beside the bundle](packages-beside-the-bundle.md) |  |
+| [Time, crashes and deploys in the test kits](time-in-tests.md) |  |
 | [Vector search with vec1](vector-search.md) |  |
 | [Interrupting LIKE](interrupting-patterns.md) |  |
 | [Equal schemas cost the same](equal-schemas.md) |  |

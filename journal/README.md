@@ -136,7 +136,6 @@ when it was written. [The manual](../README.md#documentation) describes the prod
 | [Rehearsing a release on copies of cells](rehearsal.md) | [rehearsal-budget](rehearsal-budget.md), [one-trial-for-each-schema](one-trial-for-each-schema.md) |
 | [A rehearsal has the fleet's budget](rehearsal-budget.md) |  |
 | [Rehearsing the past](rehearsing-the-past.md) | [spare-time](spare-time.md) |
-| [What a request waits for in a handoff](a-held-request.md) |  |
 | [A rehearsal fills every host evenly](spare-time.md) |  |
 | [What a request waits for in a handoff](a-held-request.md) |  |
 | [One trial for each schema](one-trial-for-each-schema.md) |  |

@@ -14,7 +14,7 @@ A round passes, fails or is unknown. Only a failure counts towards a verdict. Fo
 
 | question | chosen | rejected, and why |
 | --- | --- | --- |
-| A 5xx from a plain URL | A failure, as in 0.5.0. | Unknown: a smoke test that calls the release reports by 5xx, and would never stop one. |
+| A 5xx from a plain URL | A failure, but for 502, 503 and 504, which like 408 and 429 say that the monitor has not looked. | All unknown: a smoke test reports by 500, and would never stop a release. All failures, as first built: at the default interval, a monitor that restarts behind a proxy condemned a release in 2 s. |
 | A 401 or 403, with `authorization` | Unknown. | A failure: an expired token would condemn every release. |
 | No series, or `NaN` | Unknown. `or vector(0)` says otherwise. | A pass: a misspelt label matches nothing, and would pass every release. |
 | A warning from Prometheus | Unknown, unless it begins with `PromQL `, as remarks on style do. | Ignore it: a sum over half of the shards looks healthy. |
@@ -36,4 +36,4 @@ No redirect is followed, the host may have no placeholder, and a preview has no 
 ## Evidence
 
 In the simulation, a watch of 5 minutes with three changes of leader, 85 s apart, ends after 5 minutes or more and asks its check 5 to 15 times. With a new leader every 17 s, a check with `interval: 1m` still takes two minutes to its verdict.
-No test runs a whole day. `test/alerts` has a real Prometheus refuse a query, have no data, and then give the value that the verdict quotes.
+No test runs a whole day: 14 simulated hours and a change of leader took 6 minutes of processor time, and left 9 h 58 min to watch, on clocks that may drift by 1.2%. `test/alerts` has a real Prometheus refuse a query, have no data, and then give the value that the verdict quotes.

@@ -56,7 +56,7 @@ func TestACheckThatFailsIsAVerdictAndOneThatIsSilentAPause(t *testing.T) {
 		if !answers.Load() {
 			panic(http.ErrAbortHandler)
 		}
-		w.WriteHeader(http.StatusBadGateway)
+		w.WriteHeader(http.StatusInternalServerError)
 	}))
 	t.Cleanup(check.Close)
 	d := startDiary(t, 2, "{watch: 0s, checks: ['"+check.URL+"/health']}")
@@ -66,7 +66,7 @@ func TestACheckThatFailsIsAVerdictAndOneThatIsSilentAPause(t *testing.T) {
 	})
 	answers.Store(true)
 	judged := testcluster.Await(d.Cluster, d.status, func(s record.Status) bool { return s.Verdict != "" })
-	if paused.Verdict != "" || !strings.HasSuffix(judged.Verdict, "/health answered 502") || judged.Moved == 1 {
+	if paused.Verdict != "" || !strings.HasSuffix(judged.Verdict, "/health answered 500") || judged.Moved == 1 {
 		t.Errorf("the status was %+v, and is %+v", paused, judged)
 	}
 }

@@ -5,6 +5,7 @@ import (
 	"context"
 	"fmt"
 	"net/http"
+	"slices"
 
 	"sluice.dev/sluice/internal/protocol/fleet"
 )
@@ -25,6 +26,11 @@ const (
 type Answer struct {
 	Outcome Outcome
 	Text    string
+}
+
+// unavailable has the statuses by which a monitor, or a proxy before it, says that it has not looked.
+var unavailable = []int{
+	http.StatusRequestTimeout, http.StatusTooManyRequests, http.StatusBadGateway, http.StatusServiceUnavailable, http.StatusGatewayTimeout,
 }
 
 func answer(outcome Outcome, c fleet.Check, format string, args ...any) Answer {
@@ -58,6 +64,8 @@ func Ask(ctx context.Context, via http.RoundTripper, c fleet.Check, secret strin
 		return answer(Unknown, c, "refuses the secret %s with %d", c.Authorization, status)
 	case c.IsQuery():
 		return readQuery(c, response)
+	case slices.Contains(unavailable, status):
+		return answer(Unknown, c, "is unavailable: it answered %d", status)
 	case status/100 != 2:
 		return answer(Failed, c, "answered %d", status)
 	default:

@@ -95,3 +95,13 @@ func TestASecretGoesOnlyToItsChecksAddressAndItsFaultsBlameNoRelease(t *testing.
 		t.Errorf("with a wrong secret: %v", got)
 	}
 }
+
+func TestAMonitorThatIsUnavailableFailsNoRelease(t *testing.T) {
+	for want, statuses := range map[Outcome][]int{Passed: {200, 204}, Failed: {302, 404, 417, 500}, Unknown: {408, 429, 502, 503, 504}} {
+		for _, status := range statuses {
+			if got := Ask(t.Context(), answering(status, ""), fleet.Check{URL: "http://monitor.test/"}, ""); got.Outcome != want {
+				t.Errorf("%d: got %v", status, got)
+			}
+		}
+	}
+}

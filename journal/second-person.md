@@ -31,6 +31,11 @@ Each first rule below was dropped on paper, for the sequence beside it. The test
 | `--force` is no acceptance. | Deploy the condemned program again with it. | It is only for what somebody else released. |
 | Every rollback passes a freeze. | Deploy, supersede that, and later "roll back" to it. | The target must have passed its canary. The default target always has. |
 | An accepted report counts for good. | A report names routes and paths, and no program, so it fits a later bug in the same field. | It counts for seven days. |
+| Only a cell that leaves a staged group weakens it. | Put 256 customers into the group, or list another group before the manual one. | The staged groups, their order and their cells must stay as they are. |
+| Any deployer ends a hold. | End a colleague's hold, shorten it, or take the cell out of the group. | A hold belongs to whoever gave it, as a pause does. |
+
+The last two rows are a tester's (a model), who also found one rule too strong. Nobody could use `--urgent`, so under the manual's own set-up a hotfix baked for a day.
+As with `--force`, somebody who is no author may now release the newest program and settings again with it.
 
 ## What it does not do
 

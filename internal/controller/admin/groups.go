@@ -16,7 +16,7 @@ const (
 
 func (s *server) mountGroups() {
 	serve(s, HoldGroup, changes(Deployer, "group hold"), func(ctx context.Context, c Change[fleet.Hold]) (Receipt, error) {
-		c.With.By = callerOf(ctx).String()
+		c.With.By, c.With.Person = callerOf(ctx).String(), callerOf(ctx).person()
 		return amend(ctx, s, c, func(f fleet.Fleet, c Change[fleet.Hold]) (fleet.Fleet, error) { return f.Hold(c.With, s.now()) })
 	})
 	serveChange(s, UnholdGroup, changes(Deployer, "group unhold"), func(f fleet.Fleet, c Change[string]) (fleet.Fleet, error) {

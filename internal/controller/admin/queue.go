@@ -3,24 +3,28 @@ package admin
 import (
 	"context"
 	"errors"
+	"maps"
 	"slices"
 
 	"sluice.dev/sluice/internal/protocol/fleet"
 )
 
-var errQueuedSettings = invalid("a queued deploy takes the settings and secrets that the fleet has when it starts, so --queue goes with neither --env-file nor --secrets-file")
+var errQueuedSettings = fleet.ConflictError("a queued deploy takes the settings and secrets that the fleet has when it starts, and this one's files would change them: " +
+	"import those first, or deploy once the rollout has ended")
 
 // queued has a deploy wait if it asks for that. Next is what the deploy has made of f.
 func (s *server) queued(ctx context.Context, c Change[Program], f, next fleet.Fleet) (fleet.Fleet, error) {
 	switch {
 	case !c.With.Queue:
 		return next, nil
-	case len(c.With.Names()) > 0:
-		return f, errQueuedSettings
 	case f.Parent != "":
 		return f, invalid("a preview has no queue")
 	}
-	return c.Queue(f, next.Credit(f, callerOf(ctx).String(), callerOf(ctx).person()), c.Request, s.now()), nil
+	after := c.Queue(f, next.Credit(f, callerOf(ctx).String(), callerOf(ctx).person()), c.Request, s.now())
+	if !maps.Equal(after.Config.Env, next.Config.Env) || !maps.EqualFunc(after.Config.Secrets, next.Config.Secrets, slices.Equal) {
+		return f, errQueuedSettings
+	}
+	return after, nil
 }
 
 // AwaitStart returns the release that a queued deploy has become. It fails if the deploy is dropped.

@@ -14,6 +14,8 @@ type Hold struct {
 	Group string    `json:"group"`
 	Until time.Time `json:"until"`
 	By    string    `json:"by,omitempty"`
+	// Person is whom By acts for.
+	Person string `json:"person,omitempty"`
 }
 
 // Kept says that a release has cells which no rollout is moving. They are those of a held Group. Without
@@ -113,6 +115,13 @@ func (f Fleet) isRolledBack(number int) bool {
 // Keeps reports whether a release must stay in the history for the cells that it still has.
 func (p Progress) Keeps(release int) bool {
 	return slices.ContainsFunc(p.Kept, func(k Kept) bool { return k.Release == release })
+}
+
+// SparedByRollback reports whether the newest release leaves alone the cells that a hold, now ended, has left on a release.
+// It would take them forward with no rehearsal, so they catch up afterwards.
+func (f Fleet) SparedByRollback(release int) bool {
+	newest := f.Newest()
+	return newest.SkipsStops() && release < newest.RollbackTo && release < f.Progress.LastCompleted()
 }
 
 // CatchUpDue reports whether cells that are no longer held lack a release whose rollout is over.

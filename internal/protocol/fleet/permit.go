@@ -1,6 +1,7 @@
 package fleet
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 	"time"
@@ -56,7 +57,7 @@ func (f Fleet) Permit(next Fleet, who Actor, asked Shortcuts, now time.Time) err
 	if !f.Spec.Team.SecondPerson {
 		return nil
 	}
-	if err := f.permitRules(next, who); err != nil {
+	if err := cmp.Or(f.permitRules(next, who), f.permitHolds(next, who)); err != nil {
 		return err
 	}
 	if next.Newest().Number != f.Newest().Number || asked.Program != "" {
@@ -80,6 +81,20 @@ func (f Fleet) permitRules(next Fleet, who Actor) error {
 	return nil
 }
 
+// permitHolds leaves a hold to the person who gave it, as a pause is. Another who could renew it would make it their own.
+func (f Fleet) permitHolds(next Fleet, who Actor) error {
+	if who.Admin && !f.isAuthor(who, f.Newest()) {
+		return nil
+	}
+	for _, h := range f.Holds {
+		stands := slices.Contains(next.Holds, h) && keepsAll(next.Spec.Groups[h.Group], f.Spec.Groups[h.Group], isSame)
+		if !stands && h.Person != who.Person {
+			return needsAnother("%s holds the group %s, so only %[1]s can end or change that, or an admin who is no author of release %[3]d", h.Person, h.Group, f.Newest().Number)
+		}
+	}
+	return nil
+}
+
 func (f Fleet) permitRelease(next Fleet, who Actor, asked Shortcuts, now time.Time) error {
 	made := next.Newest()
 	if asked.Program != "" {
@@ -88,8 +103,8 @@ func (f Fleet) permitRelease(next Fleet, who Actor, asked Shortcuts, now time.Ti
 	bad, condemned := f.condemnation(made.Digest, made.Config)
 	switch {
 	case made.SkipsStops():
-	case asked.Urgent:
-		return needsAnother("a release's author cannot use --urgent. A rollback needs nobody else")
+	case asked.Urgent && (!f.Newest().runs(made.Digest, made.Config) || f.isAuthor(who, f.Newest())):
+		return needsAnother("a release's author cannot use --urgent. Leave it out, and have somebody else deploy the same program with it. A rollback needs nobody else")
 	case asked.Accepts:
 		return needsAnother("a release's author cannot use --accept or --accept-path. Leave them out, and have somebody else run `sluice rollout accept %s`", f.Name)
 	case asked.Report != "" && !f.approvedByAnother(asked.Report, who, now):

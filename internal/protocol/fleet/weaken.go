@@ -20,7 +20,7 @@ func (s Spec) weakerKey(old Spec) string {
 		"watch":          p.Watch >= was.Watch,
 		"step":           p.Pace == Pace{Width: 1},
 		"thresholds":     p.Thresholds.asStrictAs(was.Thresholds),
-		"stages":         keepsAll(p.Stages, was.Stages, Stage.asStrictAs),
+		"stages":         keepsAll(p.Stages, was.Stages, Stage.asStrictAs) && slices.Equal(p.stagedGroups(), was.stagedGroups()),
 		"checks":         keepsAll(p.Checks, was.Checks, isSame),
 	}
 	now, before := fieldsOf(reflect.ValueOf(p)), fieldsOf(reflect.ValueOf(was))
@@ -29,12 +29,20 @@ func (s Spec) weakerKey(old Spec) string {
 			return "rollout." + key
 		}
 	}
-	for _, stage := range was.Stages {
-		if !keepsAll(s.Groups[stage.Group], old.Groups[stage.Group], isSame) {
-			return "groups." + stage.Group
+	// A cell that joins gets a release ahead of every later stop, and one that leaves no longer tries it.
+	for _, group := range was.stagedGroups() {
+		if now, before := s.Groups[group], old.Groups[group]; len(now) != len(before) || !keepsAll(now, before, isSame) {
+			return "groups." + group
 		}
 	}
 	return ""
+}
+
+func (p Policy) stagedGroups() (names []string) {
+	for _, stage := range p.Stages[:p.groupStageCount()] {
+		names = append(names, stage.Group)
+	}
+	return names
 }
 
 func isSame[T any](a, b T) bool { return reflect.DeepEqual(a, b) }

@@ -61,7 +61,8 @@ A group cannot both have a stage and be held. Otherwise holding the staff would 
 ## The queue
 
 One slot in the fleet's record has the whole release but for its number and settings. The leader starts it by the same function as a deploy, so a verdict that stands against its program drops it.
-`--env-file` is refused with `--queue`: the release takes the settings of its start.
+The release takes the settings of its start, so a deploy that would wait is refused if its `--env-file` or `--secrets-file` changes anything. Files that change nothing pass, since a job gives them every time.
+To queue their values too could bring back a key that was replaced meanwhile.
 
 ## Wrong guesses
 
@@ -71,6 +72,8 @@ One slot in the fleet's record has the whole release but for its number and sett
   That raised another danger: a hold that ran out days later would have started the forgotten restore, and undone those days. A hold no longer runs out under a restore.
 - **Any stage of over five minutes was a bake,** in which no successors are kept and the fleet may shrink. A transcript that relies on successors standing ready at a stage of ten minutes failed. A bake is now over an hour.
 - **A group's stage waited for enough requests, as a canary does.** The simulation gives every node the same traffic, and hid that. On real processes a stage with no watch took 3 s, and at full size 256 cells would never have enough. It now lasts for its watch, and longer only on a doubt.
+- **A rollback looked past the end of a hold only once that had finished.** Until then its target was the very program that was rolling out, and it hurried that onto the group.
+- **A rollback took along a group whose hold had just ended.** For that group it was a step forward, with migrations and no rehearsal, even in a freeze. It now leaves those cells, and they catch up afterwards.
 
 ## Left as it is
 

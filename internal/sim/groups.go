@@ -55,7 +55,9 @@ func (s *simulation) auditGroups(f fleet.Fleet) {
 			if _, known := f.Release(on); err == nil && on != 0 && !known {
 				s.oracle.violate("range %s is on release %d, which has left the history", l.Value.Range, on)
 			}
-			if err == nil && (passed || completed) && on < rollout.Release {
+			by, _ := f.Release(rollout.Release)
+			spared := by.SkipsStops() && on < min(by.RollbackTo, before.Progress.LastCompleted()) && f.Progress.Keeps(on)
+			if err == nil && (passed || completed) && on < rollout.Release && !spared {
 				s.oracle.violate("release %d has gone past the group %s, and range %s is on release %d", rollout.Release, group, l.Value.Range, on)
 			}
 		}
@@ -79,7 +81,8 @@ func (s *simulation) againstGroups(before, after lease.Lease) error {
 		}
 	}
 	if stage, pending := f.NextGroupStage(f.Progress.Rollout); pending && to.Number == f.Progress.Rollout.Release && to.Number == f.Newest().Number {
-		if !isGroupRange(f, after.Range) {
+		hasTurn := func(group string) bool { return hasCellOf(f, group, after.Range) }
+		if !isGroupRange(f, after.Range) || !hasTurn(stage.Group) && !slices.ContainsFunc(f.Progress.Rollout.GroupsPassed, hasTurn) {
 			return fmt.Errorf("range %s went to release %d before that had passed the group %s", after.Range, to.Number, stage.Group)
 		}
 	}

@@ -332,6 +332,10 @@ func TestTheLargestGroupAddsOneStepToARollout(t *testing.T) {
 		before := calls()
 		b.apply(file + "rollout: {stages: [{group: all, watch: 0s}]}")
 		t.Logf("setting it apart: %s, %d requests to the store, %d leases", b.awaitApart(), calls()-before, len(b.leases()))
+		b.rollOut(time.Minute)
+		if first := b.record().Progress.Rollout; first.Ended.Sub(first.Began) > took+time.Second || first.Steps > steps+2 {
+			t.Errorf("the first rollout after the splits took %s and %d steps", first.Ended.Sub(first.Began), first.Steps)
+		}
 		compare := func(what string) {
 			if tookNow, stepsNow, requestsNow := measure(what); tookNow > took+time.Second || stepsNow > steps+2 || requestsNow > requests*5/4 {
 				t.Errorf("%s: the rollout is much longer", what)

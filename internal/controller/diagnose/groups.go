@@ -87,7 +87,7 @@ func (d *Fleet) IsExposed(n *Node) bool { return d.IsNew(n) && !n.Apart }
 // StaysBehind reports whether the newest release is completed without a node.
 func (d *Fleet) StaysBehind(n *Node) bool {
 	// Safeguard: a release is completed only without held groups.
-	return n.Release < d.Newest.Number && (n.OnHold && n.Group != "" || d.Reached())
+	return n.Release < d.Newest.Number && (n.OnHold && n.Group != "" || d.Reached() || n.Apart && d.Record.SparedByRollback(n.Release))
 }
 
 // Due returns the part of the key space that the newest release is to have.

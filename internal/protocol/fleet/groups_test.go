@@ -115,6 +115,9 @@ func TestTheEndOfAHoldIsAReleaseThatARollbackLooksPast(t *testing.T) {
 	if r := w.Newest(); r.Number != 3 || r.Digest != "b" || r.SkipsStops() || w.GroupStages() != nil || w.Migration.Release != 3 || w.MigrationObstacle(nil) != "" {
 		t.Fatalf("the release is %+v, and the job %+v", r, w.Migration)
 	}
+	if plan, err := w.PlanRollback(RollbackWish{}); plan.Target != 1 {
+		t.Errorf("meanwhile a rollback would go to release %d: %v", plan.Target, err)
+	}
 	w.end()
 	if plan, err := w.PlanRollback(RollbackWish{}); plan.Target != 1 || w.upkeep() {
 		t.Errorf("a rollback would go to release %d: %v", plan.Target, err)

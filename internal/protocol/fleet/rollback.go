@@ -153,7 +153,7 @@ func (f Fleet) rollbackTarget(to int) (Release, error) {
 	latest := f.Newest().Number - 1
 	for _, r := range slices.Backward(f.Releases) {
 		switch {
-		case r.EndsHold && r.Number == latest+1 && f.Progress.Reached(r.Number): // It is one with the release before it.
+		case r.EndsHold && r.Number == latest+1: // It is one with the release before it.
 			latest--
 		case r.Number <= latest && f.proven(r) && !f.failsOnTrial(r):
 			return r, nil

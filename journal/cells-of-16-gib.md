@@ -49,7 +49,7 @@ writes a second during the first three steps. A sum over all of its rows was the
 No process took over 1.6 GB. A restore compares its two copies in the cell's turn, which explains the 503. Requests are [now held](holding-requests.md) for that.
 With that, a cell of 5.7 GiB was restored, and no write failed. The longest waited 8 s. Purging a small cell of its range held up no write for over 0.1 s.
 
-[The figures](../docs/figures.md#a-large-cell) have timed runs with random rows. Two cells grew to 16.5 GB at once, each cluster on 8 cores of a machine that often waited for its processors.
+[The figures](figures-of-0.4.0.md#a-large-cell) have timed runs with random rows. Two cells grew to 16.5 GB at once, each cluster on 8 cores of a machine that often waited for its processors.
 The one in memory failed none of its 10,433 writes, and its node peaked at 412 MB as it grew. The other had a `limits.disk` of 2 GiB, and shared a disk of 78 GB with its store.
 It was still growing at my limit of 560 s, and the benchmark prints only when a phase ends. So I cannot say whether it was only slower, had stalled, or had filled the disk. It was not run again.
 

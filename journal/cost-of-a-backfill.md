@@ -6,7 +6,7 @@ Three quarters of each step is the wait for `cells_rehearsed`: a holder has its 
 In a profile of the successors, 31% went to listing the cell's columns, by which a migration that only adds is told from one that changes. Of that, 12 points were the loading of the schema, which is needed anyway.
 Most of the rest compiled a query over `pragma_table_info`, twice for each cell. A plain `PRAGMA` does the same. In `BenchmarkBackfill` that part fell from 35% to 19%.
 
-[The rollout now takes as long as in 0.3.0](../docs/figures.md#heavy-writes). That version had the same query, so this pays for the slowdown and does not explain it. We expected to end up faster, and did not.
+[The rollout now takes as long as in 0.3.0](figures-of-0.4.0.md#heavy-writes). That version had the same query, so this pays for the slowdown and does not explain it. We expected to end up faster, and did not.
 The timed build also had the next change, and the two were not timed apart.
 
 ## Trials on a node that serves

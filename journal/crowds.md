@@ -34,7 +34,7 @@ A gateway forms a crowd from eight sockets on a cell. That number is a guess: a 
 
 ## Results
 
-[The figures](../docs/figures.md#a-large-audience) are of both changes together. The node's time for ten seconds fell from about 60 s to 1.7, while it took twice the broadcasts.
+[The figures](figures-of-0.4.0.md#a-large-audience) are of both changes together. The node's time for ten seconds fell from about 60 s to 1.7, while it took twice the broadcasts.
 30,000 joins took 6.3 to 7.3 s against 6.6 to 8.8, with 512 at a time. The old passes had already shared their reading among joins that came together.
 
 **The first measurement said that the change was a loss:** p99 was 1.5 to 2.2 s, against 0.7 to 1.0 before, although the node was idle. The load generator read 15,000 sockets under one context, and each read

@@ -34,7 +34,7 @@ Processor time for a request in `BenchmarkSchemas`, in µs. The versions ran in 
 
 So a later table costs up to 11% more, and FTS5 up to 18%, against a target of 10. In the first run, a search in one of 100 cells took 25 µs in place of 318, and a write 61 in place of 563.
 
-[The figures](../docs/figures.md#equal-schemas) are from a later build, with a schema's three cases in one process. Beside it, the cases without an addition and with FTS5 each had a process of their own.
+[The figures](figures-of-0.4.0.md#equal-schemas) are from a later build, with a schema's three cases in one process. Beside it, the cases without an addition and with FTS5 each had a process of their own.
 Those took 171, 169 and 176 µs against 177, 178 and 203 for `notes`, and 148, 170 and 169 against 175, 197 and 196 with 20 more tables. So FTS5 cost 3 to 19% more there.
 The likely cause is the cursor that a connection opens on each index, which was not timed by itself.
 

@@ -1,6 +1,6 @@
 # Figures of earlier builds
 
-[The figures](../docs/figures.md) give each measure once, for 0.4.0. These stood there before, and were either replaced by a newer run or not measured again.
+[The figures of 0.4.0](figures-of-0.4.0.md) give each measure once. These stood in the manual before them, and were either replaced by a newer run or not measured again.
 All but the second table of failures are from builds before 0.4.0, against the targets of their time. Several numbers in a place are separate runs, and **bold** missed its target.
 The store took 20 ms unless a row says otherwise. The slow store takes 100 ms with a long tail.
 

@@ -57,6 +57,6 @@ draws no spike. On a real cluster, rollouts a second apart then showed no traffi
 
 ## The cost
 
-[The figures](../docs/figures.md#following-requests) compare one commit with itself, less the gateway's and the node's part of this work, alternately on an idle machine.
+[The figures](figures-of-0.4.0.md#following-requests) compare one commit with itself, less the gateway's and the node's part of this work, alternately on an idle machine.
 Ids alone added 0, 8 and 1% to the processor time of all roles in three pairs of runs. Runs of one build differ by 9%, so this shows only that the cost is small. At 5,000 requests a second
 on 32 cores a request costs far more than on a busy core, and the cost at saturation was not measured. Tracing every request adds about 30%, half of it in the supervisor, which reads each span as JSON.

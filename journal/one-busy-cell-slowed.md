@@ -5,7 +5,7 @@ Two mends brought it back. One busy cell still costs more than it did in 0.3.0.
 
 ## How it showed
 
-The commands of [One machine](../docs/figures.md#one-machine) ran on a virtual machine of 32 cores, three times for each build, in turn with 0.3.0 (7275b43).
+The commands of [One machine](figures-of-0.4.0.md#one-machine) ran on a virtual machine of 32 cores, three times for each build, in turn with 0.3.0 (7275b43).
 They ran first for 870be305, and after the mends for ef7a196c, on a fresh machine.
 
 | measure | 0.3.0 | 870be305 | 0.3.0, second machine | ef7a196c |

@@ -75,7 +75,7 @@ An import uses the same marks. "The cell is not empty" cannot tell a finished fi
 | query | 0.13, 0.14, 0.14 | 0.33, 0.32, 0.30 | 42, 42, 39 |
 | mail | 7.18, 7.19, 7.14 | 16.25, 16.23, 16.26 | 34, 33, 34 |
 
-With 60,000 cells on 128 nodes, the import took 22.6 to 25.5 s, and the writes' p99 was 181 to 641 ms. The query took 1.8 to 2.1 s, and the letter 16 s. [Figures](../docs/figures.md#commands-for-every-cell) has a later build's times.
+With 60,000 cells on 128 nodes, the import took 22.6 to 25.5 s, and the writes' p99 was 181 to 641 ms. The query took 1.8 to 2.1 s, and the letter 16 s. [Figures](figures-of-0.4.0.md#commands-for-every-cell) has a later build's times.
 
 The import meets its 15 s, and the longest write took 209 ms. It is not unnoticed, though: it has the pace of a backup's restore, which does not watch the store. Mail has that of
 `fleet migrate`, which nobody notices, but which begins at a sixteenth of its budget and so is slow in a small fleet.

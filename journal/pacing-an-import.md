@@ -27,7 +27,7 @@ Both ways with one check are gentler, but miss the 15 s. A rate for the fleet pr
 ## What is left
 
 - Writes still notice an import: 47 ms against 34 in the quietest round. Even the slowest way left 40.
-- On two nodes, where cores are idle, [the p99 is worse](../docs/figures.md#commands-for-every-cell): 109 to 129 ms against 44 to 46. In five runs on a busy machine, the long waits all came in one stall in the import's first half second.
+- On two nodes, where cores are idle, [the p99 is worse](figures-of-0.4.0.md#commands-for-every-cell): 109 to 129 ms against 44 to 46. In five runs on a busy machine, the long waits all came in one stall in the import's first half second.
   Afterwards most were under 65 ms. In one trace, the writes were waiting for a single append, which took 56 ms on one node and 71 on the other, in place of 21. Why that append was slow was not found.
 - A profile of the checks shows no one cost to remove. Opening connections is a fifth of a node's time, and trying whether a column could be renamed nearly as much.
 - The bound is for a node, so a host with many more nodes than cores can still be filled.

@@ -71,7 +71,7 @@ All nodes together get 16 MiB a second at most. By arithmetic that is a table ea
 
 ## Measured
 
-[Figures](../docs/figures.md#hot-nodes-and-spikes) has the runs on a quiet machine. The changes were not timed one by one. With 4 MB there is nothing to copy, so that run shows about what the earlier
+[Figures](figures-of-0.4.0.md#hot-nodes-and-spikes) has the runs on a quiet machine. The changes were not timed one by one. With 4 MB there is nothing to copy, so that run shows about what the earlier
 growth gains alone: new nodes served after 6 s in place of 10, and the longest wait fell from over 1 s to under 0.3. The rest of the gain at 1 GB is the skipped copy.
 
 These ran on a machine that other work overloaded, at times fivefold.
@@ -84,7 +84,7 @@ These ran on a machine that other work overloaded, at times fivefold.
 | ranges 40 s after growing from 1 node to 64, of 1,024, in one run | 128 | 1,024 |
 | lease reads for each letter, in the 10 s after a rollout of 32 nodes | 0.93, 0.93, 0.93 | 0.05, 0.04, 0.05 |
 
-[The figures for routes and splits](../docs/figures.md#routes-and-splits) repeat the last two cases with the tester's scripts, in four clusters at once, each on 6 or 10 cores of a quiet machine.
+[The figures for routes and splits](figures-of-0.4.0.md#routes-and-splits) repeat the last two cases with the tester's scripts, in four clusters at once, each on 6 or 10 cores of a quiet machine.
 In one, 5,000 cells mail each other at random, 400 times a second. In the other, a fleet of 3,000 cells grows. Its first 10 s are the calm after a move, and about 55 ranges then split each second.
 `test/heavy` has both cases in Go.
 

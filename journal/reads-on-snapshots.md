@@ -31,7 +31,7 @@ The first version failed 2 keyed reads in 300: `database/sql` ends its transacti
 
 ## Results
 
-[The figures](../docs/figures.md#one-busy-cell) have them. The first guess for a lone overloaded cell was that only reads would be refused. But with 5,600 reads a second offered to 8 cores, 7 to 13% of its writes
+[The figures](figures-of-0.4.0.md#one-busy-cell) have them. The first guess for a lone overloaded cell was that only reads would be refused. But with 5,600 reads a second offered to 8 cores, 7 to 13% of its writes
 got 503 too. That was not traced.
 
 An earlier build was timed in turn with 0.3.0, whose third run passed its time limit. Those reads came at a fixed rate, however many were unanswered, and computed for about 2.5 ms.

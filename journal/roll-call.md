@@ -69,7 +69,7 @@ The leader used 14.6 s there against 16.0, so it spends more during the rehearsa
 
 ## A rollback, and slower stores
 
-The build d6e7f601 ran three times in turn with 0.3.0, on 180 nodes. [Figures](../docs/figures.md#180-nodes-on-one-machine) has the times. The machine grew quieter from run to run, which favours 0.4.0, since that ran second.
+The build d6e7f601 ran three times in turn with 0.3.0, on 180 nodes. [Figures](figures-of-0.4.0.md#180-nodes-on-one-machine) has the times. The machine grew quieter from run to run, which favours 0.4.0, since that ran second.
 
 - A rollback has five wide steps of 336 to 541 ms. The trace puts 226 to 407 ms of each in the append, which takes 23 in a narrow step. We guess that 36 handoffs at once run short of the 32 cores. The first start and the last exit take about 1 s more.
 - On the S3-like store, 179 steps took 45 to 52 ms each: 27 to 31 for the append, and 12 to 14 for reports.

@@ -73,7 +73,7 @@ Four hosts in network namespaces, 120 requests a second, once each on a busy mac
 | the leader loses 30% of its packets | stepped down | stepped down |
 | the leader has 50 ms more, or is stopped for 0.8 s in each second | stepped down | not tried |
 
-In the other cases no request failed, and no node was given up. No answer was wrong. [Figures](../docs/figures.md#a-slow-host) has the times, from a quiet machine.
+In the other cases no request failed, and no node was given up. No answer was wrong. [Figures](figures-of-0.4.0.md#a-slow-host) has the times, from a quiet machine.
 
 ## Measuring
 
@@ -168,7 +168,7 @@ The script of [Measuring](#measuring) ran three times on a quiet machine, with e
 | | the word is only for starved hosts | **70, 26, 43** | 4.2, 4.2, 4.3 |
 
 The last row was a surprise: the manual said that no request failed on a stalled disk, in either version. We do not know how the earlier runs differed. By our reading, the whole node stands still when it touches its black box,
-which is a mapped file, and has 0.1 s between stalls for 0.24 s of work. So a stalling disk now gets the word too. [Figures](../docs/figures.md#a-slow-host) has the result.
+which is a mapped file, and has 0.1 s between stalls for 0.24 s of work. So a stalling disk now gets the word too. [Figures](figures-of-0.4.0.md#a-slow-host) has the result.
 
 ### A host that is only a little starved
 

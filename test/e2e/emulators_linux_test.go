@@ -49,8 +49,8 @@ func testOnEmulator(t *testing.T, start func(testing.TB) storetest.Emulator) {
 	}
 
 	// An emulator takes a few hundred calls a second.
-	const slowRate, fewCells = 40, 24
-	load := c.StartLoad(fleet, fewCells, traffic.Load{Rate: slowRate, Writes: 0.5, Keyed: 0.5, Seed: 1})
+	const slowRate = 40
+	load := c.StartLoad(fleet, cells, traffic.Load{Rate: slowRate, Writes: 0.5, Keyed: 0.5, Seed: 1})
 	load.AwaitAnswers(slowRate)
 	c.Run("deploy", fleet, app, "--wait")
 	wantRelease(t, c, load, 2, "v1")

@@ -42,8 +42,13 @@ await report("at the start");
 for (const event of seconds > 0 ? ["deploy", "deploy", "kill"] : ["deploy", "kill"]) {
   await setTimeout((seconds * 1000) / 4);
   await have(event);
+  const done = Date.now();
   await setTimeout(seconds > 0 && event === "kill" ? (seconds * 1000) / 4 : 0);
   const repeats = await report(`after a ${event}`);
+  if (repeats.length > 0) {
+    // A page's stall also has the time in which this one process reads the answers again, for all pages that got "restart".
+    console.error(`the last repeat reached the model ${model.lastRepeat - done} ms after the ${event}`);
+  }
   assert.ok(event === "kill" || repeats.length === 0, `a deploy has repeated ${repeats.join()}`);
 }
 

@@ -17,6 +17,8 @@ export class Model {
   readonly tries = new Map<string, string[]>();
   /** Has each agent's turns so far. */
   readonly plans = new Map<string, Plan[]>();
+  /** Is when the latest second try of a call came. */
+  lastRepeat = 0;
   readonly words: number;
 
   constructor(words: number) {
@@ -36,6 +38,9 @@ export class Model {
   }
 
   #note(call: string, key: string): void {
+    if (this.tries.has(call)) {
+      this.lastRepeat = Date.now();
+    }
     this.tries.set(call, [...(this.tries.get(call) ?? []), key]);
   }
 

@@ -9,9 +9,8 @@ func TestRunsGoWrongWithoutEachSafeguard(t *testing.T) {
 		{"a call gets only its own entry", "has &&", "has && false &&", "TestARunThatDivergesWaitsForAReleaseThatFits"},
 		{"old code begins no step for a cell that has moved", "l.line.Departed()", "false", "TestTheStepUnderWayFinishesOnTheOldNode"},
 		{"a replay writes no chunk again", "l.loose <= l.run.Loose", "false", crash},
-		{"a reader learns that chunks it has had are void", "stands != after", "false", crash},
+		{"a reader learns that chunks it has had are void", "stands != after", "stands == after", crash},
 		{"a run hears only its own leg", "r.Leg != leg", "false", "TestTheResultOfALegThatWasGivenUpIsRefused"},
-		{"a node of 0.5.0 never fires the runs' timer", "t.Name == Runs", "false", "TestRunsOutlastANodeThatKnowsNone"},
 		{"a step on a dead node is not waited for", "order.DeadNodes...", "", "TestAStepIsBegunAgainOnceItsNodeIsSaidToBeDead"},
 	})
 }

@@ -33,6 +33,11 @@ Stopping the watch hid the cause at first: the status names the first closed gat
 The whole address counts, and not just the host, since a shared service tells its tenants apart by the path. A deployer may still change the query.
 No redirect is followed, the host may have no placeholder, and a preview has no checks. A deployer's program can read the fleet's secrets anyway, so this guards against mistakes, as that role does.
 
+## Older roles
+
+A gateway or a supervisor of 0.5.0 reads the fleet's record, and takes `checks` for a list of strings. One check with a name made its decoder fail on the whole record.
+Such checks are now stored beside the spec, under a key that 0.5.0 ignores. A refusal until every role is upgraded was not built: the leader cannot know of a gateway that is down.
+
 ## Evidence
 
 In the simulation, a watch of 5 minutes with three changes of leader, 85 s apart, ends after 5 minutes or more and asks its check 5 to 15 times. With a new leader every 17 s, a check with `interval: 1m` still takes two minutes to its verdict.

@@ -45,7 +45,7 @@ In the simulation, with 60 nodes on 10 hosts, a store at 20 ms, default settings
 | a hold | 15.73 s | 13 | 5,706 |
 | setting the group apart, once | 2.3 s | | 7,633; leases go from 1,024 to 2,516 |
 
-`TestTheLargestGroupAddsOneStepToARollout` keeps that bound on 10 nodes. Both wait two minutes after the splits, since each new range is swept once: 5 s after them, a rollout on 10 nodes counted 1,858 requests in place of 1,131. `sluice bench many-nodes --grouped 256` measures it on real processes.
+`TestTheLargestGroupAddsOneStepToARollout` keeps that bound on 10 nodes. Both wait two minutes after the splits, since each new range is swept once: 5 s after them, a rollout on 10 nodes counted 1,858 requests in place of 1,131. The count of requests also depends on where its 16 s fall: one rollout later, the hold's was 10,990 in place of about 1,100, in the same time and steps. Their cause was not traced. `sluice bench many-nodes --grouped 256` measures it on real processes.
 
 ## The end of a hold
 

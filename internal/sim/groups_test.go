@@ -317,8 +317,10 @@ func TestTheLargestGroupAddsOneStepToARollout(t *testing.T) {
 			})
 			return count
 		}
+		var first fleet.Rollout
 		measure := func(what string) (took time.Duration, steps, requests int) {
 			b.rollOut(time.Minute) // The measured one begins as a fleet's later rollouts do.
+			first = b.record().Progress.Rollout
 			b.Run(2 * time.Minute) // Ranges that have been split are swept once, with or without a rollout.
 			began, before := b.Now(), calls()
 			b.rollOut(time.Minute)
@@ -332,13 +334,12 @@ func TestTheLargestGroupAddsOneStepToARollout(t *testing.T) {
 		before := calls()
 		b.apply(file + "rollout: {stages: [{group: all, watch: 0s}]}")
 		t.Logf("setting it apart: %s, %d requests to the store, %d leases", b.awaitApart(), calls()-before, len(b.leases()))
-		b.rollOut(time.Minute)
-		if first := b.record().Progress.Rollout; first.Ended.Sub(first.Began) > took+time.Second || first.Steps > steps+2 {
-			t.Errorf("the first rollout after the splits took %s and %d steps", first.Ended.Sub(first.Began), first.Steps)
-		}
 		compare := func(what string) {
 			if tookNow, stepsNow, requestsNow := measure(what); tookNow > took+time.Second || stepsNow > steps+2 || requestsNow > requests*5/4 {
 				t.Errorf("%s: the rollout is much longer", what)
+			}
+			if first.Ended.Sub(first.Began) > took+time.Second || first.Steps > steps+2 {
+				t.Errorf("%s: the first rollout took %s and %d steps", what, first.Ended.Sub(first.Began), first.Steps)
 			}
 		}
 		compare("a stage")

@@ -7,12 +7,32 @@ import (
 	"strings"
 )
 
+type plainFleet Fleet
+
+// storedFleet has the checks outside of the spec, unless all are plain URLs. A gateway or a supervisor of 0.5.0 could not otherwise read the record.
+type storedFleet struct {
+	*plainFleet
+	Checks []Check `json:"checks,omitempty"`
+}
+
+// MarshalJSON writes a storedFleet.
+func (f Fleet) MarshalJSON() ([]byte, error) {
+	stored := storedFleet{plainFleet: (*plainFleet)(&f)}
+	if slices.ContainsFunc(f.Spec.Rollout.Checks, func(c Check) bool { return c != Check{URL: c.URL} }) {
+		stored.Checks, f.Spec.Rollout.Checks = f.Spec.Rollout.Checks, nil
+	}
+	return json.Marshal(stored)
+}
+
 // UnmarshalJSON converts the records of earlier versions. One of format 1 has no history, and up to version 0.3.0 none has Progress.States.
 func (f *Fleet) UnmarshalJSON(data []byte) error {
-	type plain Fleet
 	const unset = -1
 	*f = Fleet{Spec: Spec{History: unset}}
-	err := json.Unmarshal(data, (*plain)(f))
+	stored := storedFleet{plainFleet: (*plainFleet)(f)}
+	err := json.Unmarshal(data, &stored)
+	if stored.Checks != nil {
+		f.Spec.Rollout.Checks = stored.Checks
+	}
 	f.Progress.takeOldEpoch()
 	if f.Spec.History == unset {
 		if f.Spec.History = 0; f.Spec.Nodes != (Nodes{}) {

@@ -231,7 +231,9 @@ func TestATeamsWeek(t *testing.T) {
 	awaitStatus(c, func(s record.Status) bool { return s.AwaitsPromotion })
 	ada.isRefused("somebody else", "rollout", "promote", fleet)
 	bob.runs("rollout", "promote", fleet, "--group", "staff")
-	awaitStatus(c, func(s record.Status) bool { return s.Release == 7 && strings.Contains(s.Reason, "Prometheus answered 503") })
+	awaitStatus(c, func(s record.Status) bool {
+		return s.Release == 7 && strings.Contains(s.Reason, "Prometheus answered 503")
+	})
 	team.measure(7, "0.4")
 	stopped("errors is 0.4, above its max of 0.1")
 	wantOnly(t, c, load, 7, 1, 2)

@@ -44,3 +44,7 @@ The rehearsal's middle columns are read from the status, which was asked once a 
 1. **The rest of 5 s has gone.** No step waited for the judge.
 2. **The rehearsal is the largest gap,** at 3 to 4 s.
 3. **Half of a rollback's requests to the store were proofs** that a caller shares it, and the stores were 56 to 59% busy with them and the rest. 3ba5ab62 [removed most](borrowed-tails.md), after this run.
+
+## A second question
+
+0fc997af fills the hosts with a rehearsal's trials, and 3ba5ab62 spares new nodes their callers' proofs. Does the rehearsal now end within 3 s without raising users' waits, and does a rollback count? Only full-size traffic gives holders that many trials.

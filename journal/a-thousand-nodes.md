@@ -66,3 +66,8 @@ Other tenants took a median 4 to 5% of a host's time, 9 to 19% of the worst host
 3. A step takes at most one node of each host, so 50 nodes a host need 50 steps, whatever their speed.
 
 The leader is not the bottleneck: 32 core-seconds for 1,000 nodes, against 20 for 180. Planning is a tenth of that, decoding reports a seventh, and handshakes with new nodes a fourteenth.
+
+## Thirty million cells
+
+The question: with loans and without the proofs, do 30 million cells on 1,000 nodes roll out and back at default settings, under 200,000 requests a second and 300,000 sockets? If they do not count, what is in the way?
+The 37 machines have neither the disks for 134 GB nor the cores for five times the traffic. So this takes 138: 60 hosts and 30 gateways of 8 cores, 16 stores of 6, 30 load machines of 4 and 2 controllers of 8.

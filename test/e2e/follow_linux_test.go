@@ -103,7 +103,7 @@ func TestOneFailedRequestIsFoundAfterThreeRollouts(t *testing.T) {
 		b.Evaluate(fmt.Sprintf(`document.getElementById("find-request").value = %q`, id))
 		b.Click("#search")
 		// Like an operator, it searches again if the page says that a stalled host or node did not answer.
-		b.Await(`["out of stock", "alice is served by notes-", "Tables: requests ("].every((text) => document.getElementById("found").innerText.includes(text)) ||
+		b.Await(`["out of stock", "Requests for alice go to notes-", "Tables: requests ("].every((text) => document.getElementById("found").innerText.includes(text)) ||
 			document.querySelector(/Could not|not searched|no node/.test(document.getElementById("found").innerText) ? "#search" : "[data-inspect]")?.click()`)
 	})
 

@@ -60,6 +60,11 @@ A check at the upload would miss programs that `store move` has brought. That co
 
 A prototype's study reckoned that a new bucket at Google takes about 1,000 writes a second, which then meant 28 s for a rollout over 180 nodes.
 
+## What went wrong
+
+- I first put `store move`'s check in the wrong branch, and a move by hand took a fleet to a store that it could not reach. A test now makes that move.
+- On a busy machine Azurite kept the contract suite's new connections waiting over 5 s for a handshake. A proxy in the tests now does those, and the suite is unchanged.
+
 ## Tigris, and EKS Pod Identity
 
 Tigris is by default consistent only within a region, which a probe from one machine cannot see. A warning would leave the default unsafe, and a refusal would also bar buckets that are strongly consistent.

@@ -39,6 +39,7 @@ func testEmulator(t *testing.T, config bucket.Config) {
 	if unguarded, err := bucket.Unguarded(ctx, func(ctx context.Context) error { return errorOf(b.Put(ctx, "capped/k", []byte("four"), always)) }); !unguarded || err != nil {
 		t.Errorf("a write was not known to be unguarded: %v", err)
 	}
+	testkit.Must(b.Put(ctx, bucket.ProbeKey+"-versions", nil, always)) // As an earlier attempt may leave it.
 	if keeps, err := testkit.Must(bucket.NewVersionProbe(config)).KeepsVersions(ctx); keeps || err != nil {
 		t.Errorf("it keeps versions: %t, %v", keeps, err)
 	}

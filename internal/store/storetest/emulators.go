@@ -4,6 +4,7 @@ import (
 	"context"
 	"crypto/rand"
 	"crypto/rsa"
+	"crypto/tls"
 	"crypto/x509"
 	"encoding/base64"
 	"encoding/json"
@@ -11,6 +12,7 @@ import (
 	"fmt"
 	"net/http"
 	"net/http/httptest"
+	"net/http/httputil"
 	"path/filepath"
 	"strings"
 	"testing"
@@ -48,11 +50,29 @@ func Azurite(t testing.TB) Emulator {
 		"--disableTelemetry", "--silent", "--inMemoryPersistence", "--oauth", "basic", "--blobKeepAliveTimeout", "60",
 		"--blobHost", "127.0.0.1", "--blobPort", fmt.Sprint(port), "--cert", certificateFile, "--key", keyFile,
 	})
-	e.Config.Endpoints[0] += "/" + AzureAccount
+	e.Config.Endpoints[0] = e.front(port) + "/" + AzureAccount
 	container := e.Config.Endpoints[0] + "/sluice"
 	e.ClusterFlags = []string{"--azure-container", container + "/cluster", "--s3-ca", e.CAFile}
 	e.BackupArgs = []string{strings.Replace(container, "https", "azure", 1) + "/backups", "--s3-ca", e.CAFile}
 	return e
+}
+
+// front returns the URL of a proxy that does clients' handshakes. Azurite has one thread for those and for requests,
+// so on a busy machine a few hundred new connections at once would take longer than a client waits for one.
+func (e Emulator) front(port int) string {
+	pair, err := tls.LoadX509KeyPair(e.CAFile, filepath.Join(e.dir, keyFile))
+	e.must(err)
+	server := httptest.NewUnstartedServer(&httputil.ReverseProxy{
+		Rewrite: func(r *httputil.ProxyRequest) {
+			r.Out.URL.Scheme, r.Out.URL.Host = "https", fmt.Sprint("127.0.0.1:", port)
+		},
+		Transport:    &http.Transport{TLSClientConfig: e.transport.TLSClientConfig, MaxConnsPerHost: 32, MaxIdleConnsPerHost: 32, IdleConnTimeout: 15 * time.Second, DisableCompression: true},
+		ErrorHandler: func(w http.ResponseWriter, _ *http.Request, _ error) { w.WriteHeader(http.StatusBadGateway) },
+	})
+	server.TLS = &tls.Config{Certificates: []tls.Certificate{pair}}
+	server.StartTLS()
+	e.t.Cleanup(server.Close)
+	return server.URL
 }
 
 // FakeGCS runs fake-gcs-server, which checks no token.

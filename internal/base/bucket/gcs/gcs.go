@@ -107,7 +107,8 @@ func page(ctx context.Context, call *storage.ObjectsListCall) ([]bucket.Info, st
 
 // KeepsVersions looks for what it has deleted. Reading the bucket's settings would need a permission that nothing else does.
 func (d driver) KeepsVersions(ctx context.Context, key string) (bool, error) {
-	if _, err := d.Write(ctx, key, io.NewSectionReader(strings.NewReader(""), 0, 0), bucket.Condition{}); err != nil {
+	// A key takes one change a second. If each attempt wrote it again, each one's delete could be throttled.
+	if _, err := d.Write(ctx, key, io.NewSectionReader(strings.NewReader(""), 0, 0), bucket.Condition{IfAbsent: true}); err != nil && !errors.Is(err, bucket.ErrPrecondition) {
 		return false, err
 	}
 	if err := d.Delete(ctx, key); err != nil {
@@ -153,6 +154,8 @@ func translate(err error) error {
 		code = "BadDigest"
 	case status == http.StatusPreconditionFailed && code == "orgPolicyConstraintFailed":
 		return bucket.Rejection(http.StatusForbidden, code, message)
+	case status == http.StatusPreconditionFailed:
+		return bucket.ErrPrecondition
 	}
 	return bucket.Rejection(answer.Code, code, fmt.Sprintf("%.300q", message))
 }

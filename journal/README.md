@@ -336,7 +336,8 @@ when it was written. [The manual](../README.md#documentation) describes the prod
 | [Cheap starts, and cheap idle nodes](cheap-starts.md) |  |
 | [Reading ahead of a scan](reading-ahead.md) |  |
 | [One busy cell slowed, and nobody saw it](one-busy-cell-slowed.md) |  |
-| [Figures of earlier builds](figures-of-earlier-builds.md) |  |
+| [Figures of 0.4.0](figures-of-0.4.0.md) | [earlier builds](figures-of-earlier-builds.md) |
+| [A shorter manual](a-shorter-manual.md) |  |
 | [The runs behind the first release's figures](first-release-figures.md) |  |
 | [Three million cells on real machines](full-size.md) |  |
 | [Full size on HTTPS, with warm copies](full-size-on-https.md) | [full-size-with-a-roll-call](full-size-with-a-roll-call.md) |

@@ -394,4 +394,5 @@ when it was written. [The manual](../README.md#documentation) describes the prod
 | [A shorter manual](manual.md) | [a-manual-for-newcomers](a-manual-for-newcomers.md) |
 | [A manual for newcomers](a-manual-for-newcomers.md) |  |
 | [What became of the manual's caveats](the-caveats.md) |  |
+| [The fine print of releases and requests](fine-print-of-releases-and-requests.md) |  |
 | [Twenty-five contradictions in the documents of 0.4.0](contradictions-of-0.4.0.md) |  |

@@ -462,3 +462,52 @@ An error that nothing catches fails the event that made its timer, promise or co
 or it fails a task of the wrong cell. For the same reason the error's text is logged with `anyCell=true`, so that every purge erases it, and the event is told only where it was thrown.
 Once a second event has written to a socket or a worker thread, that one's callbacks belong to no event: they have no `AsyncLocalStorage`, and their log lines name no cell.
 If one of them throws, only the handlers and tasks fail that can then never end.
+
+## TypeScript, further
+
+**`cell` works only until its handler returns.** A later use, as from a library's `setTimeout`, throws. Even if that is caught, the log says "work was lost" with the stack, and the status counts an error, at most once a second for each handler.
+Await such work, or do it in a task or in `onTimer`. Any failure after a handler's end counts against a new release under the route `background`, and so does a guest that dies or is replaced.
+A node's metrics include `guest_processes`, `guest_cpu_seconds_total`, `guest_exits_total`, `guest_reruns_total` and `guest_faults_total`.
+
+- A task that loops delays the tasks beside it, by up to half of `limits.handler`. They are lost if it kills its process, fills its memory, or blocks in a system call.
+- A request takes two and a half to three times the processor time that it does in Go. New guests run slowly at first, so in a rollout a busy node's requests can wait half a second.
+- In a preview, `fetch`, `node:http`, `node:net` and `node:tls` reach what `previews.outbound` lists, with up to 256 connections for each guest, but not from a worker thread. `node:dns` does not work there. Its guests end, and are started anew, when their supervisor restarts.
+- Outside previews and comparisons, a guest is not confined, just as a Go app is not. It is not given the store's keys, but runs as the same user as its node.
+- A statement's arguments may have `limits.body` plus 64 MiB. A handler may have 256 cursors with unread pages.
+- A request, and an answer with a text, are light stand-ins until you need more of them. They behave as Node.js's own, except that `Request.prototype.text.call(request)` and the like throw, and so does a `Proxy` of one.
+- A request has no trailers, and a GET no body. `TRACE` gets 400. An app cannot add metrics to its node's.
+
+A handler that changes the rows must change the value too, or call `cell.forget(key)`. The rules are those of Go. So after a failed `transactionSync` or a `ROLLBACK TO`, a handler that had got a memo may only answer,
+until it calls `cell.forgetAll()`. A cell's values are also dropped when another process needs one for a write. Read-only requests share values of their own in each process, and must not change them.
+`load` must be synchronous. Memos take up to an eighth of `limits.memory`. Each counts as four times the bytes that `load` has read, unless a third argument, `(value) => bytes`, weighs it.
+
+## Groups, checks and notifications
+
+- A release is completed without its held groups. It is still compared with their release, so a difference that you have accepted may have to be accepted again.
+- A hold ends at `--until`, at `unhold`, or with a rollback from the group's release. The group then gets the newest release. If no rollout is under way,
+  Sluice releases the newest program again, with a rehearsal, the group as its canary, and no stages. If that gets a verdict, deploy a fix, or hold the group again and `rollout resume --force`.
+  A rollback then takes the whole fleet to its earlier program. It takes no cell forward, so the group catches up afterwards.
+- `fleet restore` and `fleet migrate` wait for a group that is behind, and say so. A hold does not run out while a restore waits.
+- If a held release no longer starts, its cells are down until you end the hold.
+
+A group that has a stage or a hold gets one node of its own, besides `nodes.max`. That takes some seconds, once. A cell that is made later may
+land beside a named one by chance, and goes with the group until the group is on the newest release again. `group list` counts such **followers**.
+A purge takes a cell out of its group, so take it out of your file too. For a cell that leaves a held group, the hold ends.
+
+A deploy with `--queue` waits for the rollout under way, and `sluice status` shows it. If several wait, only the newest goes. It takes its number, settings and secrets
+when it starts, so its `--env-file` and `--secrets-file` may change nothing. A verdict, a rollback or a deploy without `--queue` drops it, and `--wait` then exits 1. A freeze holds it, and the end of a hold too.
+
+- A URL passes with a 2xx, and fails with another status, such as 500. No redirect is followed. A query passes if every series is within `min` and `max`.
+- A check is asked every `interval`, and again when the watch ends. That is 1 s by default, or 10 s for a query.
+- One failure holds the rollout. `failures` of them, by default 3, are a verdict, such as `errors is 0.4, above its max of 0.1`. As many passes in a row clear the count.
+- A monitor that does not answer in 10 s holds the rollout and stops the watch, but gives no verdict. So does a 408, 429, 502, 503 or 504, and a query that fails, or gives no series or only `NaN`.
+  If no data means that all is well, end the query with `or vector(0)`.
+- A new leader goes on with the counts and the watch. It repeats at most 10 s of the watch.
+
+`{release}` is the release that is rolling out. `{previous}` is the last one that reached every cell, or 0. Answers carry that number in `Sluice-Release`, and nodes' metrics in the label `release`.
+Any other lone word in braces is refused as a mistake. To send one in a URL, write `%7B` and `%7D`.
+
+- A `hold` is a pause, a hold on a group, or a wait for a person to accept or promote. So are 10 s in which a check or unknown health holds the rollout, once at each stop.
+- Each receiver gets its messages in order and at least once, also across leaders. A repeat has the same `id`. With the secret `FEED_SECRET`, messages are signed as the feed is.
+- A message is sent again until it gets a 2xx, and nothing else waits for that. `sluice events` says when a receiver fails. Past 1,000 messages, its oldest are dropped.
+- Messages name no cells. A viewer sees only a receiver's host. Previews and `sluice dev` send nothing.

@@ -34,6 +34,19 @@ Two tables can be compared without any: they tell paths apart only by length and
 Two traps were found by reading. A waiting difference makes its route a suspect, of which the next comparison demands a sample that cannot exist, so these are left out of the suspects.
 And a fleet's first routes can keep every cell and still break the app, which then sees another path. That is a difference too.
 
+## Two values in one name
+
+With `cell: "{a}.{b}"`, a tester sent `/u/a.b/c` and `/u/a/b.c`, and both reached the cell `a.b.c`. So two tenants could share a database.
+Escaping the values would give cells names that nobody has typed. Instead a path gets 400 if a value, other than the last, has the text that follows it. A name can then be read in only one way.
+Two routes may still name one cell, since a fleet may mean that.
+
+## Left open
+
+- The hold is a part of the comparison, so it is off when that is. With `watch: 0s`, and with `--urgent`, a tester's `/rooms/a` went from `room.a` to an empty `hall.a` unasked.
+  A refusal at `apply` would not depend on the policy, but needs a flag of its own, which `sluice dev` would pass.
+- A route that the app has not named is called after its path's first word. Behind `/rooms/{id}/*` that is always `rooms`, so `/rooms/a/x` and `/rooms/a/y` are one route to the comparison and the judge.
+  The word should come from what `*` has matched, which the node is not told.
+
 ## Files first, or cells first
 
 With cells first, no request to a cell would depend on the archive. But a route such as `/{user}/*`, or no routes at all, would hide every file. So files come first.

@@ -48,6 +48,9 @@ func (g *Gateway) throughFrontDoor(w *exchange, r *http.Request, t *tenant, door
 	}
 	if !ok {
 		t.metrics.reject(w, r, http.StatusNotFound, "no route or file of the fleet has this path")
+	} else if to.cell == "" {
+		t.metrics.reject(w, r, http.StatusBadRequest, "a segment of the path has the text that follows it in its route's cell, so another path could name the same cell")
+		ok = false
 	} else if err := keyspace.CheckName(to.cell); err != nil {
 		t.metrics.reject(w, r, http.StatusBadRequest, err.Error())
 		ok = false

@@ -83,6 +83,17 @@ func TestAPathGetsAFileOrACellOrTheFallback(t *testing.T) {
 	w.expect(w.post("notes", "/rooms/a", "x"), 200, "room.a /rooms/a true")
 }
 
+func TestTwoPathsOfARouteShareNoCell(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t)
+	w.behind(paths.Table{{Path: "/one/{org}/{doc}", Cell: "{org}.{doc}"}, {Path: "/three/{a}/{b}/{c}", Cell: "{c}/{b}--{a}"}}, "")
+	w.expect(w.post("notes", "/one/a/b.c", "x"), 200, "a.b.c ")
+	w.expect(w.post("notes", "/three/-z/y-y/x", "x"), 200, "x/y-y---z ")
+	for _, path := range []string{"/one/a.b/c", "/one/a%2Eb/c", "/three/z/y-y-/x", "/three/z/y/x%2Fx"} {
+		w.expect(w.post("notes", path, "x"), 400, "the same cell")
+	}
+}
+
 func TestAssetsAreCompressedAndCanBeCachedAndResumed(t *testing.T) {
 	t.Parallel()
 	w, script := newWorld(t), strings.Repeat("0123456789", 100_000)

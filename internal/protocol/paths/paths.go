@@ -59,6 +59,9 @@ func (r Route) Problem() (key, want string) {
 			return "cell", "the path has no " + name
 		}
 	}
+	if strings.Contains(r.Cell, "}{") {
+		return "cell", `want something between two names, as in "{org}:{doc}", or two paths could share a cell`
+	}
 	example := placeholder.ReplaceAllString(r.Cell, "x")
 	if len(r.Cell) > mostBytes || strings.ContainsAny(example, "{}") || keyspace.CheckName(example) != nil {
 		return "cell", fmt.Sprintf(`want a cell's name such as "room.{id}", of at most %d bytes`, mostBytes)
@@ -95,6 +98,20 @@ func (t Table) Match(segments []string) (cell string, by Route, found bool) {
 	return "", Route{}, false
 }
 
+// CellOf is Match for a real path. The cell is empty if its name would not show where a value ends, since other values could then give it too.
+func (t Table) CellOf(segments []string) (cell string, found bool) {
+	cell, by, found := t.Match(segments)
+	for left := by.Cell; strings.Count(left, "{") > 1; {
+		open, end := strings.IndexByte(left, '{'), strings.IndexByte(left, '}')
+		value := by.valueOf(left[open:end+1], segments)
+		left = left[end+1:]
+		if separator, _, _ := strings.Cut(left, "{"); strings.Index(value+separator, separator) != len(value) {
+			return "", true
+		}
+	}
+	return cell, found
+}
+
 // firstSegment is what an empty table does.
 var firstSegment = Route{Path: "/{cell}/*", Cell: "{cell}"}
 
@@ -118,7 +135,12 @@ func (r Route) cellOf(segments []string) (cell string) {
 		if open < 0 {
 			return cell + left
 		}
-		before, _, _ := strings.Cut(r.Path, left[open:end+1])
-		cell, left = cell+left[:open]+segments[strings.Count(before, "/")-1], left[end+1:]
+		cell, left = cell+left[:open]+r.valueOf(left[open:end+1], segments), left[end+1:]
 	}
+}
+
+// valueOf returns the segment that a {name} has matched.
+func (r Route) valueOf(name string, segments []string) string {
+	before, _, _ := strings.Cut(r.Path, name)
+	return segments[strings.Count(before, "/")-1]
 }

@@ -40,7 +40,7 @@ func TestABadRouteIsRefused(t *testing.T) {
 		"/=a": "", "/*=a": "", "/a/=a": "", "/{a}/{b}/*={a}.{b}": "",
 		"=a": "path", "a=a": "path", "/a//b=a": "path", "/*/a=a": "path", "/a*=a": "path", "/x{a}=a": "path", "/{}=a": "path", "/{a}/{a}=a": "path",
 		"/..=a": "path", "/a%20b=a": "path", "/a?b=a": "path", strings.Repeat("/a", MostSegments+1) + "=a": "path",
-		"/a=": "cell", "/a={a}": "cell", "/{a}={a": "cell", "/{a}=}{a}": "cell", "/a=..": "cell",
+		"/a=": "cell", "/a={a}": "cell", "/{a}={a": "cell", "/{a}=}{a}": "cell", "/a=..": "cell", "/{a}/{b}={a}{b}": "cell",
 	} {
 		if key, _ := table(route)[0].Problem(); key != want {
 			t.Errorf("%s: the problem is with %q, want %q", route, key, want)

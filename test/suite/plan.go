@@ -63,7 +63,7 @@ var raceFlags = []string{"-race", "-gcflags=github.com/ncruces/go-sqlite3-wasm/.
 // Two tests of the simulation are long, and use one thread. Each pattern here makes a job of
 // some of their subtests, and a last job runs all the others.
 var (
-	seedParts       = []string{"^Reckless$", "^Controlled$", "^Careless$", "^Rehearsed$", "^Rolling$", "^Lanes$", "^Bulky$", "^Large$", "^Compared$", "^Hindered$"}
+	seedParts       = []string{"^Reckless$", "^Controlled$", "^Careless$", "^Rehearsed$", "^Rolling$", "^Lanes$", "^Bulky$", "^Large$", "^Compared$", "^Hindered$", "^Grouped$", "^Sick$", "^Loaded$", "^Refusing$"}
 	transcriptParts = []string{"[01]-", "[23]-", "[45]-", "[67]-"}
 )
 

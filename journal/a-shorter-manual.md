@@ -10,7 +10,7 @@ The manual had grown to about 73,000 words, and the operators' and reference pag
 | --- | --- |
 | Pack the same facts into fewer words. | Not tried. The review of 0.5.0 had found the sentences too dense already. |
 | Delete whole topics. | Not tried. It would lose limits that still hold. |
-| **Keep what a user sees, decides or can lose, and move the rest.** | Chosen. Those pages now have about 28,500 words. |
+| **Keep what a user sees, decides or can lose, and move the rest.** | Chosen. Those pages now have about 27,600 words. |
 
 What was moved:
 

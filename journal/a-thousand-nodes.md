@@ -28,6 +28,7 @@ In both the machine had no idle time left. The store then answered the leader la
 - **A holder's rehearsal looked for a new order 50 times a second** in each of its loops, for the whole rehearsal and watch. It now waits for one.
 - **What was left was the pulse.** Each holder greets its successor four times a second, and both then parse `/proc/stat`. That was a quarter of the holders' time and two fifths of the successors'.
   So a busy host was asked how busy it was 8,000 times a second. The pulse now slows to 2 s while hosts stay busy. That has not run on one machine.
+  A reader then found that a stretch of sampling with no trial in flight could count though its successor had died since the last pulse. Each stretch now ends with a greeting.
 
 ### Two answers that made more work
 

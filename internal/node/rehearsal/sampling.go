@@ -143,17 +143,21 @@ func (v *visit) sampleStretch(ctx context.Context, order control.RehearsalOrder)
 	}
 	defer closeTap()
 
-	trials, ctx := errgroup.WithContext(ctx)
+	trials, trialsCtx := errgroup.WithContext(ctx)
 	var length time.Duration
 	trials.Go(func() (err error) {
-		length, err = s.dispatch(ctx, trials, closeTap)
+		length, err = s.dispatch(trialsCtx, trials, closeTap)
 		return err
 	})
-	err := trials.Wait()
-	if err == nil && s.voids.Load() <= s.tried.Load() {
-		v.findings.with(func() { v.findings.sampled += length })
+	if err := trials.Wait(); err != nil || s.voids.Load() > s.tried.Load() {
+		return err
 	}
-	return err
+	// The last greeting may be slowestPulse old, and no trial may have been in flight since.
+	if _, err := v.to.introduce(ctx, pulsePatience); err != nil {
+		return err
+	}
+	v.findings.with(func() { v.findings.sampled += length })
+	return nil
 }
 
 // dispatch begins trials until the order's time is up and those in flight have ended. It returns for how long samples were taken.

@@ -50,6 +50,7 @@ The simulation now has such a store (`Queue.RestKeys`). With 16 nodes and 1,000 
 
 - **Most of the wait was not the fence.** The taker wrote its note under `reached/` three times as its leases came, and writes wait for that note. A note whose change is throttled now goes on under a new key.
   Readers always listed them all. Nothing changes on a store that does not throttle.
+  Nothing deletes the note that is left, just as nothing deletes the last (CLOUD2). Deleting it is not plainly safe: a reader that had listed it, and not yet its successor, would miss its revisions.
 - **The fence's swaps were not merged.** It freezes the lost node's record, and then writes the log's end there, a second later. The freeze must come before the lanes are read, and the end is known only after.
   Serving before the end is recorded would leave the seal as its only copy. I expected that to keep every failover under 2 s, but a node that has just written its own record makes the freeze wait too.
 - **Claiming further ahead was tried and left out.** With every remaining node named in each claim, the rollout took 7.1 s for 8.5 s, in one run. Nodes' records were refused 437 times and the fleet's 63:

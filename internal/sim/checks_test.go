@@ -99,6 +99,34 @@ func TestAMonitorWithoutDataStopsTheWatchAndGivesNoVerdict(t *testing.T) {
 	})
 }
 
+func TestAChecksAnswerOf503HoldsARolloutAndGivesNoVerdict(t *testing.T) {
+	scenario(t, 2, func(b *testbed) {
+		answerWith := func(status int) {
+			b.set(func() {
+				b.services = func(*http.Request) (*http.Response, error) {
+					return &http.Response{StatusCode: status, Body: http.NoBody}, nil
+				}
+			})
+		}
+		answerWith(http.StatusOK)
+		b.serve(2, "")
+		b.apply("nodes: 2\nrollout: {watch: 0s, stages: [{percent: 50, watch: 1m}], checks: [{name: health, interval: 5s, url: 'http://monitor/'}]}")
+		b.deploy("good2", fleet.Options{})
+		b.awaitReason("watching the stage at 50%", 20*time.Second)
+		moved := b.status("notes").Moved
+		answerWith(http.StatusServiceUnavailable)
+		b.Run(3 * time.Minute)
+		s := b.status("notes")
+		if s.Phase != fleet.Paused || !strings.Contains(s.Reason, "503") || s.Moved != moved || s.Verdict != "" || s.Checks[0].State != fleet.CheckUnknown || s.Checks[0].Failed > 0 {
+			t.Fatalf("the status is %+v", s)
+		}
+		answerWith(http.StatusOK)
+		if took := b.awaitDone("notes", 2*time.Minute); took < 50*time.Second {
+			t.Errorf("the release was watched for only %s more", took)
+		}
+	})
+}
+
 func TestAReleaseLeavesItsStopOnlyOnAFreshAnswer(t *testing.T) {
 	scenario(t, 2, func(b *testbed) {
 		g := b.serveGauge("0")

@@ -34,6 +34,8 @@ type crowd struct {
 	lost    []*node
 	adrift  map[keyspace.Range]bool
 	pending []crowdRequest
+	// unanswered counts the requests that are pending or under way, by when they were due.
+	unanswered map[time.Duration]int
 	// held is the longest wait for a range that was adrift, and others that for the rest.
 	held, others time.Duration
 }
@@ -47,8 +49,27 @@ type crowdRequest struct {
 
 const crowdBeat = 20 * time.Millisecond
 
+func newCrowd(b *testbed, cells int) *crowd {
+	return &crowd{testbed: b, cells: cellNames(cells), routes: map[keyspace.Range]*node{}, adrift: map[keyspace.Range]bool{}, unanswered: map[time.Duration]int{}}
+}
+
 func (c *crowd) ask(cell string, id uint64) crowdRequest {
-	return crowdRequest{request: request{cell: cell, id: id}, span: keyspace.At(keyspace.HashOf(cell), c.depth), due: c.Now()}
+	due := c.Now()
+	c.set(func() { c.unanswered[due]++ })
+	return crowdRequest{request: request{cell: cell, id: id}, span: keyspace.At(keyspace.HashOf(cell), c.depth), due: due}
+}
+
+// stillWaiting is for how long the oldest request that has no answer has waited.
+func (c *crowd) stillWaiting() (longest time.Duration) {
+	now := c.Now()
+	c.set(func() {
+		for due, requests := range c.unanswered {
+			if requests > 0 {
+				longest = max(longest, now-due)
+			}
+		}
+	})
+	return longest
 }
 
 // run sends so many requests a second until its process is killed. A quarter write, and some cells get many.
@@ -87,6 +108,9 @@ func (c *crowd) attempt(q crowdRequest, to *node) {
 	}
 	wait := c.Now() - q.due
 	c.set(func() {
+		if err == nil {
+			c.unanswered[q.due]--
+		}
 		switch {
 		case err != nil:
 			c.pending = append(c.pending, q)
@@ -112,7 +136,7 @@ func withManyPacks(t *testing.T, warmCopies bool, test func(*crowd)) {
 		b.apply(fmt.Sprintf("nodes: 40\nrollout: {watch: 0s, rehearse: 0s}\nnoWarmCopies: %t", !warmCopies))
 		b.deploy("good", fleet.Options{})
 		b.awaitDone("notes", time.Minute)
-		c := &crowd{testbed: b, cells: cellNames(12 << b.depth), routes: map[keyspace.Range]*node{}, adrift: map[keyspace.Range]bool{}}
+		c := newCrowd(b, 12<<b.depth)
 		for round := range pack.MaxLayers {
 			var writes []crowdRequest
 			for _, cell := range c.cells[:len(c.cells)/(1+min(round, 1))] {

@@ -6,7 +6,6 @@ import (
 	"testing"
 	"time"
 
-	"sluice.dev/sluice/internal/protocol/keyspace"
 	"sluice.dev/sluice/internal/sim/world"
 )
 
@@ -52,7 +51,7 @@ func TestLostNodesCellsComeBackOnAStoreWithAQueue(t *testing.T) {
 			scenario(t, 3, func(b *testbed) {
 				b.depth = 8
 				b.serve(3, "")
-				writers := &crowd{testbed: b, routes: map[keyspace.Range]*node{}}
+				writers := newCrowd(b, 0)
 				for _, cell := range cellNames(400) {
 					writers.dispatch([]crowdRequest{writers.ask(cell, 1)})
 				}

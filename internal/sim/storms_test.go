@@ -10,7 +10,6 @@ import (
 
 	"sluice.dev/sluice/internal/base/clock"
 	"sluice.dev/sluice/internal/protocol/fleet"
-	"sluice.dev/sluice/internal/protocol/keyspace"
 	"sluice.dev/sluice/internal/relay"
 	"sluice.dev/sluice/internal/sim/world"
 	"sluice.dev/sluice/internal/testkit"
@@ -48,7 +47,7 @@ type busyFleet struct {
 	swaps map[[2]string]bool
 }
 
-// storeWork is what some time has cost the store, and the longest wait of a request that ended in it.
+// storeWork is what some time has cost the store, and the longest wait of a request that ended in it or is still waiting.
 type storeWork struct {
 	calls     map[string]int
 	perSecond int
@@ -64,6 +63,7 @@ func (f *busyFleet) measure(act func()) (w storeWork) {
 	f.set(func() { f.calls, f.held, f.others = map[string]int{}, 0, 0 })
 	act()
 	f.set(func() { w.calls, w.wait = maps.Clone(f.calls), max(f.held, f.others) })
+	w.wait = max(w.wait, f.stillWaiting())
 	for n := range maps.Values(w.calls) {
 		w.perSecond += n
 	}
@@ -79,7 +79,7 @@ func withBusyFleet(t *testing.T, test func(f *busyFleet, usual storeWork)) {
 		b.unguarded, b.depth = true, busyDepth
 		b.withRelays(relay.DefaultTuning(), "h0", "h1", "h2", "h3")
 		b.serveMany(busyNodes, "watch: 0s, rehearse: 0s, step: 25%")
-		f := &busyFleet{&crowd{testbed: b, cells: cellNames(4 * busyRanges), routes: map[keyspace.Range]*node{}, adrift: map[keyspace.Range]bool{}}, map[string]int{}, map[[2]string]bool{}}
+		f := &busyFleet{newCrowd(b, 4*busyRanges), map[string]int{}, map[[2]string]bool{}}
 		usual := b.Fate
 		b.Fate = func(m world.Message, random *rand.Rand) world.Fate {
 			if kind, _, _ := strings.Cut(strings.TrimPrefix(m.Subject, b.prefix), "/"); m.To == b.store {

@@ -27,6 +27,12 @@ const endlessAnswer = `if (path === "slow") { console.log("begun"); await new Pr
 		const start = async (stream) => { while (performance.now() < end) await new Promise(pause); stream.enqueue(Buffer.from("a")); stream.close(); };
 		return new Response(new ReadableStream({ start }), { headers });
 	}
+	if (path === "busy") { // Its thread is never idle, so only the client's leaving ends it.
+		put();
+		let wanted = true;
+		const start = async () => { console.log("begun"); while (wanted) await new Promise(setImmediate); };
+		return new Response(new ReadableStream({ start, cancel() { wanted = false; } }), { headers });
+	}
 	if (path !== "rows") {
 		put();
 		const start = (stream) => { stream.enqueue(Buffer.from("a")); if (path === "short") stream.close(); console.log("begun"); };
@@ -48,7 +54,7 @@ func TestOnlyAHandlerThatWaitsForEventsFailsWithTheRemedy(t *testing.T) {
 		for _, series := range r.Series() {
 			said += fmt.Sprint(series.Examples)
 		}
-		if !strings.Contains(said, "serve()") {
+		if !strings.Contains(said, "serve()") || !strings.Contains(said, "cell.stream()") {
 			r.T.Errorf("the evidence lacks the remedy: %s", said)
 		}
 	})
@@ -56,7 +62,7 @@ func TestOnlyAHandlerThatWaitsForEventsFailsWithTheRemedy(t *testing.T) {
 
 func TestOnlyAnAnswersBodyEndsWhenItsClientLeaves(t *testing.T) {
 	undone := [2]string{"refused: the client has left", "200 0"}
-	for path, want := range map[string][2]string{"endless": undone, "download": undone, "slow": {"", "200 1"}} {
+	for path, want := range map[string][2]string{"endless": undone, "busy": undone, "download": undone, "slow": {"", "200 1"}} {
 		t.Run(path, func(t *testing.T) {
 			withFetch(t, endlessAnswer, func(t *testing.T, r *rig) {
 				ctx, leave := context.WithCancel(t.Context())

@@ -42,18 +42,20 @@ func TestReadsThatSpinAmongReadsThatEndLeaveCoresToOtherCells(t *testing.T) {
 }
 
 func TestReadsThatWaitOverlapFreelyAndEarnNoCores(t *testing.T) {
-	var p probation
-	running := 0
-	for range 20 + quietLooks - 1 {
-		if p.allows(running, 4, true, func() int { return 1 }) {
-			running++
+	for cores, refusals := range map[int]int{1: 0, 2: 0, 3: quietLooks - 1, 4: quietLooks - 1, 16: quietLooks - 1} {
+		var p probation
+		running := 0
+		for range 20 + refusals {
+			if p.allows(running, cores, true, func() int { return 1 }) {
+				running++
+			}
 		}
-	}
-	if running != 20 {
-		t.Errorf("only %d reads that wait were let in", running)
-	}
-	if p.allows(running, 4, true, func() int { return 2 }) {
-		t.Error("a read was let in though half of the cores compute")
+		if running != 20 {
+			t.Errorf("on %d cores, %d reads that wait were let in", cores, running)
+		}
+		if cores > 2 && p.allows(running, cores, true, func() int { return (cores + 1) / 2 }) {
+			t.Errorf("on %d cores, a read was let in though half of them compute", cores)
+		}
 	}
 }
 

@@ -72,3 +72,40 @@ The leader is not the bottleneck: 32 core-seconds for 1,000 nodes, against 20 fo
 
 The question: with loans and without the proofs, do 30 million cells on 1,000 nodes roll out and back at default settings, under 200,000 requests a second and 300,000 sockets? If they do not count, what is in the way?
 The 37 machines have neither the disks for 134 GB nor the cores for five times the traffic. So this takes 138: 60 hosts and 30 gateways of 8 cores, 16 stores of 6, 30 load machines of 4 and 2 controllers of 8.
+
+```sh
+sluice bench quillwell --existing --nodes 1000 --cells 30000000 --rate 200000 --width 160 --steps seed
+sluice bench quillwell --existing --nodes 1000 --cells 30000000 --rate 200000 --subscribers=false --steps rollout --watch 10s
+```
+
+The build was 915d3581, and the run took 350 core-hours, of which two fifths went on the seeding's nine minutes. **The machines were contended.** Other tenants took a median 11% of a host's time, and over 30% of 9 to 16 hosts', up to 65%.
+They took up to 50% of a gateway's and 62% of a load machine's. Hosts and gateways computed for a median 35 to 39% of the time, the stores for 12%, and the leader for a third.
+
+**All 30 million cells read back,** in 183 s, and no promise broke. **Nothing counts.**
+
+| | a rollout | a rollback |
+| --- | --- | --- |
+| seconds | 79.6 | 150, by the leader's log. The benchmark was stopped after 120 |
+| until the first successor was up | 26.3 | |
+| rehearsal; watch | 21.0; 10.2 | |
+| until the first step | 57.5 | **140** |
+| steps | 21.0, in 21 steps | 11, in 10 steps, under the reading back and not the traffic |
+| p99.9 (just before); longest, s | 7.4 (1.7); 29.8 | not recorded |
+| failed, of 17.1 million | 41,462 | not recorded |
+
+Of the failures, 37,591 were 503s of a cell with too many requests waiting, 2,217 were connections that were reset, and 1,638 were never sent. We did not record which cells. By Zipf's law the hottest gets over 4,000 requests a second.
+
+1. **The sockets never opened.** Gateways that had lost much of their time turned away some of the 300,000 handshakes, as they are meant to, and the benchmark gave up at the first reset, twice. It now tries again, which has not run at this size.
+2. **Emptying slow hosts did more harm than their slowness, and went before the release.** Hosts were emptied 13 times in 15 minutes, most because half of their requests waited 66 to 262 ms, against 16 to 66 elsewhere.
+   Each such step moves about 17 nodes of 30,000 cells off a starved host, with no copy first, and only a sixth of the cells had a current warm copy so soon after the seeding. Handoffs ran into their time limit,
+   the status then said that half of such a host's requests waited 2 s, and the gate waited for the restores. Four hosts' turns kept **the rollback from its first step for 140 s.** Two probably cost the rollout most of its first 47.
+   [Emptying in turn](slow-hosts.md) was meant to prevent this, but it covers only hosts whose processors are seen to be taken, and these "kept standing still".
+3. **The store and the leader are no longer in the way.** A rollout's steps took a second each, mostly waiting for the slowest node's answer.
+
+The second is SERVE87. We did not mend it in a hurry, since emptying is also how a rollout gets past a host that has really stalled. The options:
+
+| option | for | against |
+| --- | --- | --- |
+| Empty a host only if its users' extra waits over the next minutes outweigh the move's, reckoned from its nodes' bytes that have no warm copy | It is the rule that the design asks for, and mends the steady state too | It needs a model of a move's cost |
+| Begin no emptying while a rollback is under way, unless the host holds that up for some seconds | Small | One that has just begun still holds it |
+| Let a rollback's steps pass nodes that are being emptied or restored | A rollback never waits for upkeep | It changes the gate, and two steps would be under way at once |

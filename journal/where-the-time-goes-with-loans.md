@@ -7,7 +7,7 @@ One machine cannot say, since its nodes have short tails and a tenth of the traf
 
 ## Method
 
-It is [that of the first table](where-the-time-goes.md#method), with 73412d91: a seeding, a rollout and a rollback three times, and the reading back. It took 35 core-hours on 10 January 2027.
+It is [that of the first table](where-the-time-goes.md#method), with 73412d91: a seeding, a rollout and a rollback three times, and the reading back. It took 38 core-hours on 10 January 2027.
 
 **These machines were quiet, and the last table's were contended.** Other tenants took a median 0 to 3% of a host's time, and 5 to 31% of the worst host's. So the gain in seconds is not loans' alone. The gain in bytes is.
 No request failed, and all 3 million cells read back.
@@ -48,3 +48,18 @@ The rehearsal's middle columns are read from the status, which was asked once a 
 ## A second question
 
 0fc997af fills the hosts with a rehearsal's trials, and 3ba5ab62 spares new nodes their callers' proofs. Does the rehearsal now end within 3 s without raising users' waits, and does a rollback count? Only full-size traffic gives holders that many trials.
+
+That run took 30 core-hours, and had **contended machines.** Other tenants took a median 4 to 9% of a host's time, 31 to 51% of the worst host's, and 18 to 32% of the worst gateway's. No request failed. The cells were not read back.
+
+| 0fc997af | first | second | third |
+| --- | --- | --- | --- |
+| a rollout, s | 18.7 | 19.3 | 19.4 |
+| its p99.9 (just before), ms | **405** (98) | 227 (136) | 180 (266) |
+| its rehearsal; the comparison, s | 4.48; 3.01 | 4.97; 3.02 | 6.08; 3.67 |
+| its store requests above the steady rate | 9,076 | 9,953 | 9,880 |
+| a rollback, s | 3.78 | 3.69 | 4.03 |
+| its p99.9 (just before), ms | 248 (261) | 234 (145) | **422** (112) |
+| its store requests above the steady rate | 7,409 | 7,147 | 6,770 |
+
+Two rollouts and two rollbacks count, and no wait was over 0.66 s. The proofs' removal halved a rollback's requests. **The rehearsal is no shorter,** though the machines differ too much to say what it gained.
+Most holders now finish within 3 s, and [the last wait for the most robbed hosts](spare-time.md).

@@ -3,11 +3,13 @@ package traffic
 import (
 	"context"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"net"
 	"net/http"
 	"sync"
 	"sync/atomic"
+	"syscall"
 	"time"
 
 	"github.com/coder/websocket"
@@ -17,6 +19,9 @@ import (
 
 // catchUp is how long subscribers get for their last messages.
 const catchUp = 15 * time.Second
+
+// redial is how long a subscriber waits after a gateway has turned it away.
+const redial = 500 * time.Millisecond
 
 type subscriber struct {
 	socket *websocket.Conn
@@ -73,6 +78,10 @@ func (c *Client) open(ctx context.Context, cell uint32) (*subscriber, error) {
 	defer cancel()
 	after := c.counts[cell].Load()
 	socket, err := c.dialLive(ctx, cell, after)
+	// A busy gateway turns away some of a crowd of new connections. Like a page, the subscriber then tries again.
+	for errors.Is(err, syscall.ECONNRESET) && sleep(ctx, redial) {
+		socket, err = c.dialLive(ctx, cell, after)
+	}
 	if err != nil {
 		return nil, err
 	}

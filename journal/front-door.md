@@ -40,12 +40,24 @@ With `cell: "{a}.{b}"`, a tester sent `/u/a.b/c` and `/u/a/b.c`, and both reache
 Escaping the values would give cells names that nobody has typed. Instead a path gets 400 if a value, other than the last, has the text that follows it. A name can then be read in only one way.
 Two routes may still name one cell, since a fleet may mean that.
 
-## Left open
+## The hold without a comparison
 
-- The hold is a part of the comparison, so it is off when that is. With `watch: 0s`, and with `--urgent`, a tester's `/rooms/a` went from `room.a` to an empty `hall.a` unasked.
-  A refusal at `apply` would not depend on the policy, but needs a flag of its own, which `sluice dev` would pass.
-- A route that the app has not named is called after its path's first word. Behind `/rooms/{id}/*` that is always `rooms`, so `/rooms/a/x` and `/rooms/a/y` are one route to the comparison and the judge.
-  The word should come from what `*` has matched, which the node is not told.
+At first the hold was off when the comparison was. With `watch: 0s`, and with `--urgent`, a tester's `/rooms/a` went from `room.a` to an empty `hall.a` unasked.
+A refusal at `apply` would have needed a flag of its own. Instead a fleet that compares nothing gets a result with only these differences, and no result if there are none. So `accept` and `--accept` work as ever.
+
+- `--urgent` is held too. A change of routes that waits is in the fleet's settings, so an urgent deploy of something else would take it along. The cost is one `--accept`.
+- With the comparison off, a rollback is not asked about. With it on, one to a release that has never passed its stops is compared as before. A preview is not held, since its routes are its parent's choice.
+- `rollout.compare: report` still holds nothing, since that is all it says. `sluice dev` sets it.
+
+## Routes that the app has not named
+
+Such a route is called after its path's first word. Behind `/rooms/{id}/*` that was always `rooms`, so `/rooms/a/x` and `/rooms/a/y` were one route to the comparison, the judge and `--accept`.
+A routed request now carries its route's path without the `*`, and the word is the first after that: `GET /rooms/{id}/x`. A count of segments would be shorter, but `/rooms/a/x` and `/users/a/x` would then share a name.
+
+- The word is shown only if it is the program's. A program may write `/x` or `/rooms/:id/x`, so the vocabulary also lists each path's words by their depth. That list is read only for routed requests.
+- The segments are counted in the path as it was sent, since an id may have an encoded slash.
+- A pattern such as `/rooms/` covers all of the route, so it names nothing, as `/` does without routes.
+- How many more bad releases this catches was not measured.
 
 ## Files first, or cells first
 

@@ -15,10 +15,10 @@ import (
 	"sluice.dev/sluice/internal/protocol/paths"
 )
 
-// destination is the cell that a request goes to. routed is as in link.Request.
+// destination is the cell that a request goes to. routed and mount are as in link.Request.
 type destination struct {
-	cell, uri string
-	routed    bool
+	cell, uri, mount string
+	routed           bool
 }
 
 // destinationOf reports false if it has answered the request itself.
@@ -41,7 +41,8 @@ func (g *Gateway) throughFrontDoor(w *exchange, r *http.Request, t *tenant, door
 		t.metrics.reject(w, r, http.StatusBadRequest, "the path must begin with a slash, be percent-encoded correctly, and have no segment . or ..")
 		return to, false
 	}
-	to.cell, to.routed, ok = door.CellOf(segments, func(cell string) int { return t.view.Find(keyspace.HashOf(cell)).Node.Release })
+	cell, by, ok := door.CellOf(segments, func(cell string) int { return t.view.Find(keyspace.HashOf(cell)).Node.Release })
+	to.cell, to.routed, to.mount = cell, len(by) > 0, by.Mount(segments)
 	mayBeFile := (r.Method == http.MethodGet || r.Method == http.MethodHead) && r.ContentLength == 0 && !hasToken(r.Header, "Upgrade", "websocket")
 	if mayBeFile && g.serveAsset(w, r, t, door, segments, ok) {
 		return to, false

@@ -45,7 +45,7 @@ func (w *world) behind(table paths.Table, archives ...string) {
 	couriertest.Put(w.Fleets, fleet.Key(f.Name), f)
 	w.Publisher.SetFleet(routes.Describe(f))
 	w.Holder(1, func(_ context.Context, r *link.Request) *link.Response {
-		return couriertest.Answer(fmt.Sprint(r.Cell, " ", r.URI, " ", r.Routed))
+		return couriertest.Answer(fmt.Sprint(r.Cell, " ", r.URI, " ", r.Routed, r.Mount))
 	})
 	w.Lead()
 	w.start(Config{})
@@ -70,7 +70,7 @@ func TestAPathGetsAFileOrACellOrTheFallback(t *testing.T) {
 	w.behind(rooms, old, w.upload("index.html", "new page", "app.js", "new script"))
 	for path, want := range map[string]string{
 		"/": "new page", "/app.js?v=1": "new script", "/chunk.js": "old chunk", "/settings/profile": "new page", "/room.a/": "new page",
-		"/rooms/a%20b/c.js?d": "room.a b /rooms/a%20b/c.js?d true",
+		"/rooms/a%20b/c.js?d": "room.a b /rooms/a%20b/c.js?d true/rooms/{id}",
 	} {
 		w.expect(w.get(path), 200, want)
 	}
@@ -80,7 +80,7 @@ func TestAPathGetsAFileOrACellOrTheFallback(t *testing.T) {
 	w.expect(w.get("/rooms/%ff"), 400, "UTF-8")
 	w.expect(w.post("notes", "/room.a/", "x"), 404, "no route or file")
 	w.expect(w.post("notes", "/app.js", ""), 404, "no route or file")
-	w.expect(w.post("notes", "/rooms/a", "x"), 200, "room.a /rooms/a true")
+	w.expect(w.post("notes", "/rooms/a", "x"), 200, "room.a /rooms/a true/rooms/{id}")
 }
 
 func TestTwoPathsOfARouteShareNoCell(t *testing.T) {

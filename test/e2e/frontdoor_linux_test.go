@@ -121,10 +121,12 @@ func TestRoutesNeedANewProgram(t *testing.T) {
 	}
 
 	c.Apply(file + "routes: [{path: /notes, cell: a}]\n")
+	c.Await(fleet, func(s rig.Status) bool { return strings.Contains(s.Reason, "other cell") })
+	c.Run("rollout", "accept", fleet)
 	c.Await(fleet, func(s rig.Status) bool { return strings.Contains(s.Reason, "cannot serve routes") })
 	awaitNote("/a/notes")
 
-	c.Run("deploy", fleet, thisBuild(t).notes, "--wait")
+	c.Run("deploy", fleet, thisBuild(t).notes, "--wait", "--accept", "/{cell}/*")
 	awaitNote("/notes")
 	c.Run("rollback", fleet, "--to", "1", "--wait")
 	awaitNote("/a/notes")

@@ -160,7 +160,7 @@ func (r *run) deploy(ctx context.Context, app string, flags ...string) error {
 	}
 	defaults := fleet.DefaultSpec()
 	file.Name, file.Nodes, file.Rollout = r.Name, defaults.Nodes, defaults.Rollout
-	file.Rollout.Watch, file.Rollout.Rehearse, file.Notify = 0, 0, nil
+	file.Rollout.Watch, file.Rollout.Rehearse, file.Rollout.Compare, file.Notify = 0, 0, fleet.ReportOnDifference, nil
 	if _, err := admin.Apply.Call(ctx, admin.NewClient(r.Cluster), admin.NewChange(file.Name, file).Under(fleet.Order{On: fleet.OnLive})); err != nil {
 		return err
 	}

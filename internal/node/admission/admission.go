@@ -241,7 +241,7 @@ func refusal(r *link.Request, reason string) evidence.Call {
 		return call
 	}
 	_, target := request.SplitURI(r)
-	call.Method = r.Method
+	call.Method, call.Mount = r.Method, r.Mount
 	call.Path, _, _ = strings.Cut(target, "?")
 	return call
 }

@@ -123,7 +123,7 @@ func (svc *Service) Rejected(r *link.Request, status int) {
 
 // guessedRoute names a request's route after its path, as the evidence does if no router has named it.
 func (svc *Service) guessedRoute(r *link.Request) string {
-	call := evidence.Call{Method: r.Method, Path: pathOf(r), Vocabulary: svc.kernel.Vocabulary}
+	call := evidence.Call{Method: r.Method, Path: pathOf(r), Mount: r.Mount, Vocabulary: svc.kernel.Vocabulary}
 	return call.RouteName()
 }
 

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"net/http"
 	"strconv"
+	"strings"
 	"sync"
 	"time"
 
@@ -38,8 +39,11 @@ func (c *Conduct) note(change func(*evidence.Call)) {
 
 // Asked notes that the work is a request.
 func (c *Conduct) Asked(r *link.Request, path string, words evidence.Vocabulary) {
+	if r.Mount != "" { // A slash that has been decoded would shift the segments.
+		path, _, _ = strings.Cut(r.URI, "?")
+	}
 	c.note(func(call *evidence.Call) {
-		c.request, call.Method, call.Path, call.Vocabulary = r, r.Method, path, words
+		c.request, call.Method, call.Path, call.Mount, call.Vocabulary = r, r.Method, path, r.Mount, words
 	})
 }
 

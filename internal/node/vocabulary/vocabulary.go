@@ -10,6 +10,7 @@ import (
 	"path/filepath"
 	"regexp"
 	"slices"
+	"strconv"
 	"strings"
 	"sync"
 
@@ -21,7 +22,7 @@ import (
 
 // Vocabulary is safe for concurrent use. Each of its lists is read at its first use, and is empty if the program cannot be read.
 type Vocabulary struct {
-	paths, words, fields func() set
+	paths, below, words, fields func() set
 	// uses has a hash for each use of a word.
 	uses func() set
 }
@@ -49,11 +50,18 @@ func of(texts iter.Seq[[]byte]) *Vocabulary {
 			return slices.Clone(slices.Compact(all))
 		})
 	}
-	return &Vocabulary{paths: list(pathWordIn), words: list(wordsIn), fields: list(fieldsIn)}
+	return &Vocabulary{paths: list(pathWordIn), below: list(wordsBelowIn), words: list(wordsIn), fields: list(fieldsIn)}
 }
 
 // BeginsPath reports whether a word is the first of a path in the program, as "notes" is of "GET /api/notes/{id}".
 func (v *Vocabulary) BeginsPath(word string) bool { return v.paths().has(word) }
+
+// Follows reports whether a word is the first after so many segments of a path in the program, as "notes" is after two of "/rooms/:id/notes".
+func (v *Vocabulary) Follows(segments int, word string) bool {
+	return v.below().has(wordAt(segments, word))
+}
+
+func wordAt(segments int, word string) string { return strconv.Itoa(segments) + "/" + word }
 
 // Has reports whether the program has a whole word.
 func (v *Vocabulary) Has(word string) bool { return v.words().has(word) }
@@ -77,7 +85,8 @@ func scriptTexts(path string) iter.Seq[[]byte] {
 	}
 }
 
-func pathWordIn(text []byte) [][]byte {
+// pathIn returns the path that a text is, or nil.
+func pathIn(text []byte) []byte {
 	path := bytes.TrimLeft(text, "ABCDEFGHIJKLMNOPQRSTUVWXYZ")
 	if len(path) < len(text) { // It may be a pattern that names a method.
 		if !bytes.HasPrefix(path, []byte(" ")) {
@@ -88,7 +97,22 @@ func pathWordIn(text []byte) [][]byte {
 	if !bytes.HasPrefix(path, []byte("/")) {
 		return nil
 	}
+	return path
+}
+
+func pathWordIn(text []byte) [][]byte {
+	path := pathIn(text)
+	if path == nil {
+		return nil
+	}
 	return [][]byte{[]byte(evidence.FirstWord(string(path)))}
+}
+
+func wordsBelowIn(text []byte) (words [][]byte) {
+	for segments, left := 1, evidence.Below(1, string(pathIn(text))); left != ""; segments, left = segments+1, evidence.Below(1, left) {
+		words = append(words, []byte(wordAt(segments, evidence.FirstWord(left))))
+	}
+	return words
 }
 
 func isLetter(r rune) bool { return 'a' <= r && r <= 'z' || 'A' <= r && r <= 'Z' }

@@ -4,6 +4,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"slices"
 	"strings"
 	"testing"
 
@@ -56,4 +57,10 @@ func BenchmarkReadingThePathsOfThisProgram(b *testing.B) {
 	for b.Loop() {
 		of(executableTexts).paths()
 	}
+}
+
+func TestAWordFollowsOnlyTheSegmentsThatAreBeforeItInTheProgram(t *testing.T) {
+	v := of(slices.Values([][]byte{[]byte("GET /rooms/:id/notes/:note"), []byte("/rooms/:id/api/tags"), []byte("a/b/ada")}))
+	check(t, "Follows", func(word string) bool { return v.Follows(2, word) }, "notes tags", "rooms note ada")
+	check(t, "BeginsPath", v.BeginsPath, "rooms", "notes tags")
 }

@@ -42,6 +42,31 @@ type pathWords []string
 
 func (w pathWords) BeginsPath(word string) bool { return slices.Contains(w, word) }
 
+func (w pathWords) Follows(segments int, word string) bool {
+	return slices.Contains(w, fmt.Sprint(segments, word))
+}
+
+func TestRoutesBelowAMountAreToldApartByTheRestOfThePath(t *testing.T) {
+	const rooms = "/rooms/{id}"
+	for _, c := range [][4]string{
+		{rooms, "", "/rooms/a/notes/7", "GET /rooms/{id}/notes/"},
+		{rooms, "", "/rooms/a%2Fb/api/tags", "GET /rooms/{id}/api/tags"},
+		{rooms, "", "/rooms/a/ada", "GET /rooms/{id}/*"},
+		{rooms, "", "/rooms/notes", "GET /rooms/{id}"},
+		{rooms, "", "/rooms/a/7", "GET /rooms/{id}"},
+		{rooms, "/rooms/", "/rooms/a/notes", "GET /rooms/{id}/notes"},
+		{rooms, "GET /rooms/{room}/", "/rooms/a/notes", "GET /rooms/{id}/notes"},
+		{rooms, "GET /rooms/{room}/files/", "/rooms/a/files/x", "GET /rooms/{room}/files/"},
+		{"/mcp", "", "/mcp", "GET /mcp"},
+		{"", "", "/tags", "GET /*"},
+	} {
+		call := Call{Method: "GET", Mount: c[0], Route: c[1], Path: c[2], Vocabulary: pathWords{"notes", "2tags"}}
+		if got := WithoutTag(call.RouteName()); got != c[3] {
+			t.Errorf("%q is called %q", c, got)
+		}
+	}
+}
+
 func TestRouteNames(t *testing.T) {
 	for _, c := range [][4]string{
 		{"GET /notes/{id}", "HEAD", "/notes/7", "GET /notes/{id}"},

@@ -15,6 +15,8 @@ const maxGuessed = MaxRoutes / 2
 type Vocabulary interface {
 	// BeginsPath reports whether a word is the FirstWord of a path in the program.
 	BeginsPath(word string) bool
+	// Follows reports whether it is the FirstWord of what is [Below] so many segments of such a path.
+	Follows(segments int, word string) bool
 }
 
 // hiddenWord stands for a word that may be a user's. One byte of the word's hash follows it, so that routes are still told apart.
@@ -41,12 +43,29 @@ func appendRoute(name []byte, c *Call) (_ []byte, guessed bool) {
 	case c.Work != Requests:
 		return append(name, route...), false
 	// A pattern that matches every path says nothing.
-	case route == "", route == "/", strings.HasSuffix(route, " /"):
+	case route == "", route == "/", strings.HasSuffix(route, " /"), coversMount(route, c.Mount):
 		return appendStem(appendMethod(name, c.Method), c), true
 	case route[0] == '/':
 		name = appendMethod(name, c.Method)
 	}
 	return append(name, route...), false
+}
+
+// coversMount reports whether a pattern that has matched one path below a mount matches them all.
+func coversMount(pattern, mount string) bool {
+	return mount != "" && strings.HasSuffix(pattern, "/") && strings.Count(pattern, "/") <= strings.Count(mount, "/")+1
+}
+
+// Below returns what follows a path's first segments, which may be nothing.
+func Below(segments int, path string) string {
+	for ; segments > 0 && path != ""; segments-- {
+		next := strings.IndexByte(path[1:], '/')
+		if next < 0 {
+			return ""
+		}
+		path = path[next+1:]
+	}
+	return path
 }
 
 func appendMethod(name []byte, method string) []byte {
@@ -60,12 +79,18 @@ func appendMethod(name []byte, method string) []byte {
 	return append(append(name, method...), ' ')
 }
 
-// appendStem appends a call's path as far as its first word.
+// appendStem appends a call's path as far as its first word. Below a mount, that is the first word after it.
 func appendStem(name []byte, c *Call) []byte {
-	prefix, word, more := stem(c.Path)
+	const longestStem = 36
+	depth := strings.Count(c.Mount, "/")
+	prefix, word, more := stem(Below(depth, c.Path))
+	name = append(name, c.Mount[:min(len(c.Mount), maxRouteBytes-longestStem)]...)
+	if depth > 0 && prefix == "/" && word == "" { // With a slash at its end, the name would cover every path below it.
+		return name
+	}
 	name = append(name, prefix...)
 	// Safeguard: a route's name has only the program's words.
-	if word == "" || c.Vocabulary != nil && c.Vocabulary.BeginsPath(word) {
+	if word == "" || c.Vocabulary != nil && (c.Vocabulary.BeginsPath(word) || depth > 0 && c.Vocabulary.Follows(depth, word)) {
 		name = append(name, word...)
 	} else {
 		name = hex.AppendEncode(append(name, hiddenWord...), []byte{byte(xxhash.Sum64String(word))})

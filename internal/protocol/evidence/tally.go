@@ -19,6 +19,8 @@ type Call struct {
 	// Route is what the app or its router named it, if anything. Method and Path are a request's.
 	Route, Method, Path string
 	Cell                string
+	// Mount is the pattern of Path's first segments, if a route of the fleet file has matched those.
+	Mount string
 	// Vocabulary says what of Path may be in the route's name. Nil has no words.
 	Vocabulary Vocabulary
 	// At is when it ended, on a clock that starts with the node, and Took its time in the app.

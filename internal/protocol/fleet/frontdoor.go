@@ -101,13 +101,13 @@ func (f Fleet) FrontDoor() *FrontDoor {
 	return &door
 }
 
-// CellOf returns the cell for a path's segments, as [paths.Table.CellOf] does, and whether a route has chosen it. releaseOf says which release a cell is on.
-func (d *FrontDoor) CellOf(segments []string, releaseOf func(cell string) int) (cell string, routed, found bool) {
+// CellOf returns the cell for a path's segments, as [paths.Table.CellOf] does, and the table that has chosen it. releaseOf says which release a cell is on.
+func (d *FrontDoor) CellOf(segments []string, releaseOf func(cell string) int) (cell string, by paths.Table, found bool) {
 	for _, apart := range d.Apart {
 		if cell, _ := apart.Routes.CellOf(segments); cell != "" && releaseOf(cell) == apart.Release {
-			return cell, len(apart.Routes) > 0, true
+			return cell, apart.Routes, true
 		}
 	}
 	cell, found = d.Routes.CellOf(segments)
-	return cell, len(d.Routes) > 0, found
+	return cell, d.Routes, found
 }

@@ -71,8 +71,8 @@ func TestACellGetsPathsByTheRoutesOfItsOwnRelease(t *testing.T) {
 	on := map[string]int{}
 	expect := func(path, want string) {
 		t.Helper()
-		cell, routed, _ := w.FrontDoor().CellOf(strings.Split(path, "/"), func(cell string) int { return on[cell] })
-		if got := fmt.Sprint(cell, " ", routed); got != want {
+		cell, by, _ := w.FrontDoor().CellOf(strings.Split(path, "/"), func(cell string) int { return on[cell] })
+		if got := fmt.Sprint(cell, " ", len(by) > 0); got != want {
 			t.Errorf("/%s: got %q, want %q", path, got, want)
 		}
 	}

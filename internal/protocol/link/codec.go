@@ -142,6 +142,7 @@ func (r *Request) encode(e *encoder) ([]byte, []Message) {
 		*e = codec.AppendBytes(*e, r.keyRecords)
 		if r.Routed {
 			e.bool(true)
+			e.strings(r.Mount)
 		}
 	}
 	return r.Body, nil
@@ -176,7 +177,9 @@ func decodeRequest(head []byte) (*Request, error) {
 	if d.More() {
 		r.term, r.keyRecords = term{d.bool(), d.duration()}, d.Bytes()
 	}
-	r.Routed = d.More() && d.bool()
+	if r.Routed = d.More() && d.bool(); r.Routed && d.More() {
+		r.Mount = d.string()
+	}
 	return r, d.Finish()
 }
 

@@ -174,7 +174,7 @@ var (
 		term: term{true, time.Hour}, keyRecords: []byte("records"),
 		Node: "n", Cell: "c", ID: "i", Retried: true, Socket: Socket{SocketSend, "s", 7, true, 1000, 9, true, Crowding{true, "crowd", Seat{1, 2, 3}, 4}},
 		Inbound: Inbound{After: 5, Caller: "ada", Following: []Message{{Binary: true, Data: []byte("one")}, {Data: []byte("two")}}},
-		Method:  "GET", URI: "/c", Host: "h", RemoteAddr: "r", Header: http.Header{"A": {"1", "2"}, "B": {""}},
+		Method:  "GET", URI: "/c", Routed: true, Mount: "/{id}", Host: "h", RemoteAddr: "r", Header: http.Header{"A": {"1", "2"}, "B": {""}},
 	}
 	sampleResponse = Response{
 		age:     time.Hour,

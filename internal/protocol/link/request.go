@@ -60,7 +60,9 @@ type Request struct {
 	// URI is the path and query as the client sent them, the cell's segment included.
 	URI string
 	// Routed says that a route has chosen the cell. URI then has no cell's segment, and the app sees it whole.
-	Routed     bool
+	Routed bool
+	// Mount is that route's path without its last * or slash, such as /rooms/{id}.
+	Mount      string
 	Host       string
 	RemoteAddr string
 	// TLS says that the client's connection to the gateway is HTTPS.

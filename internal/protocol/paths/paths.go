@@ -112,6 +112,16 @@ func (t Table) CellOf(segments []string) (cell string, found bool) {
 	return cell, found
 }
 
+// Mount returns the Path of the route that matches, without its last * or slash. It is empty if there is no such route.
+func (t Table) Mount(segments []string) string {
+	for _, r := range t {
+		if r.matches(segments) {
+			return strings.TrimSuffix(strings.TrimSuffix(r.Path, rest), "/")
+		}
+	}
+	return ""
+}
+
 // firstSegment is what an empty table does.
 var firstSegment = Route{Path: "/{cell}/*", Cell: "{cell}"}
 

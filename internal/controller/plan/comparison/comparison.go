@@ -78,11 +78,11 @@ func Plan(f *diagnose.Fleet, r fleet.Rollout, last Memo) Outcome {
 	return Of(f, f.Newest.Number, last)
 }
 
-// Of goes on with the comparison of a release, which may be a dry run's. Its Outcome is empty if the fleet compares none.
+// Of goes on with the comparison of a release, which may be a dry run's. If the fleet compares none, only the routes are looked at.
 func Of(f *diagnose.Fleet, release int, m Memo) Outcome {
 	switch {
 	case !compares(f):
-		return Outcome{}
+		return Outcome{Result: subjectOf(f, release).routesAlone()}
 	case len(f.Record.Releases) == 1 && release == f.Newest.Number: // It is the fleet's first.
 		return Outcome{}
 	case m.release != release:

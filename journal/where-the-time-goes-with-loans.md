@@ -63,3 +63,19 @@ That run took 30 core-hours, and had **contended machines.** Other tenants took 
 
 Two rollouts and two rollbacks count, and no wait was over 0.66 s. The proofs' removal halved a rollback's requests. **The rehearsal is no shorter,** though the machines differ too much to say what it gained.
 Most holders now finish within 3 s, and [the last wait for the most robbed hosts](spare-time.md).
+
+## On one machine
+
+These ran in turn, on a virtual AMD EPYC machine of 32 cores that ran nothing else, with [the same command as before](where-the-time-goes-with-wills.md#on-one-machine). No request failed.
+
+| | 4eee515e | 179ff036 |
+| --- | --- | --- |
+| a rollout, s | 23.8, 23.1, 23.0 | 15.1, 15.5, 14.9 |
+| its rehearsal; its steps | 5.36, 5.22, 5.18; 6.47, 6.61, 6.62 | 2.91, 3.22, 2.73; 0.94, 0.94, 0.87 |
+| its p99.9, ms | 306, 77, 63 | 143, 86, 90 |
+| the leader's processor time, s | 13.5, 12.9, 12.7 | 9.72, 9.79, 8.86 |
+| a rollback, s | 3.32, 3.50, 3.46 | 1.78, 1.71, 1.74 |
+| its p99.9, ms | 575, 575, 717 | 125, 138, 135 |
+| its store requests above the steady rate | 16,888, 19,038, 17,129 | 4,044, 4,054, 3,866 |
+
+All six of ours count. The rehearsal had been 3.4 to 3.6 s at 7b4f6e05.

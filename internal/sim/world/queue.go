@@ -151,12 +151,16 @@ func (q *Queue) Put(ctx context.Context, key string, data []byte, when bucket.Co
 		return "", err
 	}
 	q.mu.Lock()
+	if q.resting == nil { // The bucket may then take time, which cannot pass while a goroutine waits for mu.
+		q.mu.Unlock()
+		return q.Bucket.Put(ctx, key, data, when)
+	}
 	defer q.mu.Unlock()
 	if q.Clock.Now() < q.resting[key] {
 		return "", bucket.ErrThrottled
 	}
 	etag, err := q.Bucket.Put(ctx, key, data, when)
-	if err == nil && q.resting != nil {
+	if err == nil {
 		q.resting[key] = q.Clock.Now() + time.Second
 	}
 	return etag, err

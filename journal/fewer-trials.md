@@ -58,3 +58,21 @@ Each comparison that held it had only five samples of the route, with which one 
 - Sequences could take a tenth of the try's 29.5 s, all of it out of the 4.5 s in which further samples are run. They now get a tenth of that, or of the time that the try has taken.
 
 After both it was held in 7 of 8 runs, two at once, at a load of about 120 on 32 cores. Those still compared only four to six samples of the route, so the miss is what chance predicts, and neither change is shown to help it.
+
+## `shared-cache` passed
+
+With fewer trials, the test of that release failed once in CI. Its cache lacks the customer in its key, so it shows only once one process has run the route for two cells. No rule asked for that. Further samples had supplied it by chance, as the stored ones did that a node's own now covers.
+**The guess that the set ran too few samples was only half of it.** Two runs on two busy cores each logged every trial of `GET /summary`. Of eight rounds of a holder, six ran one sample and one ran two.
+Six samples differed, and three of those were then dropped as a stale cache. [Fresh processes](bug-renamed-cell-hides-a-difference.md) first ran the holder's own last sample of another cell, and it had none: another holder or a sequence had filled the set's cache. That hole is older, and one sample for each holder made it the usual case. Both runs still held the release.
+
+Two rules replace the chance. A mutant of each fails a test in `pairs_test.go`.
+
+- Once in each set, a request that was served and wrote nothing is followed in the same turn by another cell's of its route, however late it is. That is at most one more trial for each such route, and none if the second has a shape that was due.
+- Fresh processes first run any such request that the holder keeps, if it has run none that was served.
+
+| other option | why not |
+| --- | --- |
+| Let stored samples run again, though they are covered | It brings back two fifths of the trials, and two holders can still run one each. |
+| Make a second cell due, as a shape is | Holders take turns, so each would run its first sample of every route before any ran a second. |
+
+It is still left to chance if the holder that runs the route has samples of only one cell, if both cells have the same answer, or if the route writes. A second trial that is cut off is not reported, unless its shape was due.

@@ -43,13 +43,13 @@ func (t *trio) runFresh(ctx context.Context, s sample, words compare.Words) (all
 	return fresh.admitAndRun(ctx, s, words)
 }
 
-// twinsFor returns fresh processes that have run the route's last sample of another cell, so that a cache whose key lacks the cell still shows.
+// twinsFor returns fresh processes that have run a sample of the route and of another cell, so that a cache whose key lacks the cell still shows.
 func (t *trio) twinsFor(ctx context.Context, s sample, words compare.Words) (*trio, error) {
 	fresh, err := t.twins(ctx)
 	if err != nil {
 		return nil, err
 	}
-	if before := t.latestBeside(&s); before != nil {
+	if before := t.forerunner(&s); before != nil {
 		if other, skip := t.round.service.load(ctx, *before, smallCellBytes); skip == "" {
 			fresh.answers = other.answers(t.round.service.Ask)
 			if _, _, err := fresh.admitAndRun(ctx, other, words); err != nil {

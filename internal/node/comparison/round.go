@@ -271,7 +271,7 @@ func (r *round) takeTurn(ctx context.Context) (err error) {
 		err = errors.Join(err, r.trio.old.Yield(ctx, turn))
 	}()
 	ends := time.Now().Add(min(turnTime, lapTime/time.Duration(turn.Waiting+1)))
-	for next := r.next(); next != nil; next = r.next() {
+	for next, isPartner := r.next(), false; next != nil; {
 		if err := r.weighOnce(ctx, next, turn.Spent); err != nil {
 			return err
 		}
@@ -281,7 +281,7 @@ func (r *round) takeTurn(ctx context.Context) (err error) {
 		began = began.Add(r.trio.inProbes)
 		r.charge(turn.Spent, time.Now().Add(-r.trio.inProbes), probing)
 		if own := account(next.route, next.served); err == nil && !skip.SaysNothing() { // Otherwise the route has yet to have its trial.
-			if r.spent[own] == 0 && began.Before(r.until) { // A slow route's first trial must not use up the others' time.
+			if (r.spent[own] == 0 || isPartner) && began.Before(r.until) { // A slow route's first trials must not use up the others' time.
 				r.until = r.until.Add(max(time.Since(began)-max(r.order.For/4, overtime), 0))
 			}
 			shape := shapeOf(next.route, next.sort)
@@ -298,8 +298,18 @@ func (r *round) takeTurn(ctx context.Context) (err error) {
 		} else {
 			r.charge(turn.Spent, began, comparing)
 		}
-		if err != nil || time.Now().After(ends) {
+		if err != nil {
 			return err
+		}
+		var partner *sample
+		// Safeguard: a read is followed by another cell's.
+		if r.trio.compared && !isPartner {
+			partner = r.takePartner(r.trio.sample)
+		} else if r.trio.compared {
+			r.charge(turn.Spent, began, paired+next.route)
+		}
+		if next, isPartner = partner, partner != nil; !isPartner && time.Now().Before(ends) {
+			next = r.next()
 		}
 	}
 	return nil

@@ -241,11 +241,9 @@ func TestAShapeThatAnotherSetHasTriedMeanwhileIsNotDue(t *testing.T) {
 func TestALaterTryBeginsWithTheSamplesThatNoneHasTaken(t *testing.T) {
 	app := answering(saying("1"))
 	th := NewTheatre(t, app, keepingSamples)
-	th.Must(http.MethodGet, "ada", "/", "")
-	th.Must(http.MethodGet, "bob", "/", "")
-	Eventually(t, "the requests are samples", func() bool { return len(th.Old.Comparison.SampledCells()) == 2 })
+	sampleReads(th, "/", "eve", "ada", "bob") // The oldest is the newest one's partner.
 	failsForOne := answering(func(r *http.Request) string {
-		return map[string]string{"ada": "2", "bob": "1"}[sluice.Cell(r.Context())]
+		return map[string]string{"ada": "2", "bob": "1", "eve": "1"}[sluice.Cell(r.Context())]
 	})
 	for try, settled := range [][]string{nil, {"Admit"}} {
 		order := lastMoments(th, app, failsForOne)

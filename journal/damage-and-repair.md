@@ -128,6 +128,19 @@ The time matters only for a cell that was deleted, and has forgotten its senders
 **A wrong guess.** A damaged cell can take mail, if the letter needs none of its lost blocks. It would acknowledge the queued letters as repeats, and then lose them. So its node holds its mail, in memory, from before the senders are asked.
 The repair carries that hold's token, and begins again if the range has moved. Each sender voids the receipts that are on their way before it is read.
 
+**A second wrong guess** was that letters which wait in front also arrive first. A parcel that a sender read before the lost letters were back in its queue can still be on its way when the cell opens.
+The cell takes it, and then skips the earlier letters of that run as repeats. Those of an earlier run come late. The queueing itself makes such parcels, since it puts the newest letters back first and each step wakes the carrier.
+`TestARangeThatHasLostEverythingGetsAllItsLettersAgainButAPurgedCells` lost a letter that way in 18 of 600 runs on a busy machine, though the sender had found and queued both. With the rule below it lost none in 600.
+
+| option | why not |
+| --- | --- |
+| The sender drops a parcel whose receipt is void | It may have left already. |
+| Every node refuses a parcel that is older than its hold on the range | Each move of a rollout would delay the letters on their way by a second. |
+| The leader waits after the queueing until every parcel's window has passed | It would cover every node, and keep damaged cells closed for 30 s more. Not built. |
+| **The repairing node refuses every parcel that was read before the repair began** | Chosen. It is a restore's rule, and costs the parcels on their way one more try. `TestAParcelFromBeforeARepairOvertakesNoLostLetter` has it. |
+
+A restore tells every node, and a repair only its own. So a parcel that outlasts both the repair and a move of the range, within its 30 s, still overtakes (DATA64). The leader's wait would end that.
+
 It reads every cell twice, since the letters that are left are still named afterwards. Those are the ones of a sender that is deleted or damaged too, or whose history no longer has them.
 A damaged sender's letters could be found in its own last whole state. They would have to be queued in the very commit that overwrites it, with its recipient still closed, and that is what is left of K1.10.
 

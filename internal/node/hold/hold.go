@@ -33,6 +33,7 @@ type Holds struct {
 func New(c clock.Clock) *Holds {
 	h := &Holds{clock: c}
 	h.Restores = newRestores(h.changing)
+	h.Repairs.changing = h.changing
 	return h
 }
 

@@ -7,20 +7,27 @@ import (
 	"io"
 	"net/http"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"sluice.dev/sluice/internal/base/bucket"
 	"sluice.dev/sluice/internal/engine/pack"
 	"sluice.dev/sluice/internal/node/celldb"
+	"sluice.dev/sluice/internal/node/celldb/maildb"
+	"sluice.dev/sluice/internal/node/delivery"
+	"sluice.dev/sluice/internal/node/kernel"
 	. "sluice.dev/sluice/internal/node/nodetest"
 	"sluice.dev/sluice/internal/node/overwrite"
+	"sluice.dev/sluice/internal/node/sched"
 	"sluice.dev/sluice/internal/protocol/cellops"
 	"sluice.dev/sluice/internal/protocol/control"
 	"sluice.dev/sluice/internal/protocol/damage"
 	"sluice.dev/sluice/internal/protocol/keyspace"
 	"sluice.dev/sluice/internal/protocol/lease"
 	"sluice.dev/sluice/internal/protocol/letters"
+	"sluice.dev/sluice/internal/protocol/link"
 	"sluice.dev/sluice/internal/protocol/purge"
+	"sluice.dev/sluice/internal/testkit"
 )
 
 // queueAgain does what the command does before it repairs a range, and returns the terms for that.
@@ -185,6 +192,63 @@ func TestARangeThatHasLostEverythingGetsAllItsLettersAgainButAPurgedCells(t *tes
 		w.ExpectLog(time.Minute, kept, sender+":1 "+sender+":2")
 		w.ExpectLog(0, purged, "")
 	})
+}
+
+// repairBeforeAParcel repairs a range, and returns the arrival of a parcel that was read before the lost letters were back in front of it.
+func repairBeforeAParcel(w *World, span keyspace.Range, from, to string) (arrive func()) {
+	wantDamaged(w, to)
+	send(w, from, to, 2)
+	ctx, opened := w.T.Context(), w.Sender.OpenWindow()
+	slow := Must(kernel.Transact(ctx, w.Kernel, sched.Request, from, kernel.Job[delivery.Parcel]{Run: func(c *kernel.Call) (delivery.Parcel, error) {
+		waiting, _, err := maildb.OutboxOf(c.DB).Letters(to, delivery.ParcelWeight)
+		return delivery.Parcel{From: from, Items: waiting}, err
+	}}))
+	terms := queueAgain(w, span)
+	synctest.Wait() // The sender's own try has failed, and its next is a second away.
+	Check(repairWith(w, span, terms))
+	return func() { w.Sender.Send(ctx, to, link.Mail, slow, opened) }
+}
+
+func TestAParcelFromBeforeARepairOvertakesNoLostLetter(t *testing.T) {
+	halves := keyspace.Root.Halves()
+	to, from := inHalf(halves[0], 1)[0], inHalf(halves[1], 1)[0]
+	for name, harm := range map[string]func(*World) keyspace.Range{
+		"a block is lost": func(w *World) keyspace.Range {
+			restart(w, corruptCell(w, to))
+			return keyspace.Root
+		},
+		"every pack is lost": func(w *World) keyspace.Range {
+			Check(w.Split(w.T.Context(), control.SplitOrder{Order: control.Order{Target: w.Kernel.Name}, Ranges: EveryCell}))
+			restartHalves(w, 100)
+			return halves[0]
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			InWorld(t, Mailer(nil), func(t *testing.T, w *World) {
+				send(w, from, to, 1)
+				arrive := repairBeforeAParcel(w, harm(w), from, to)
+				arrive()
+				w.ExpectLog(time.Minute, to, from+":1 "+from+":2")
+			})
+		})
+	}
+}
+
+func TestDATA64AParcelFromBeforeARepairReachesTheNextHolder(t *testing.T) {
+	var log string
+	InWorld(t, Mailer(nil), func(t *testing.T, w *World) {
+		send(w, "a", "b", 1)
+		restart(w, corruptCell(w, "b"))
+		arrive := repairBeforeAParcel(w, keyspace.Root, "a", "b")
+		ctx := t.Context()
+		Check(w.Handoff(ctx, control.HandoffOrder{Order: control.Order{Target: w.Kernel.Name}, Moves: []control.Move{{Ranges: EveryCell}}}))
+		w.Start(w.Release())
+		Check(w.Acquire(ctx, control.AcquireOrder{Order: control.Order{Target: w.Kernel.Name}, Ranges: EveryCell}))
+		arrive()
+		time.Sleep(time.Minute)
+		log = string(w.Expect(w.Script("b", `SELECT group_concat(text, ' ') FROM log`), "200 a:").Body)
+	})
+	testkit.KnownIssue(t, log != "a:1 a:2.", "the cell has had %s", log)
 }
 
 func TestARepairKeepsAFence(t *testing.T) {

@@ -75,4 +75,6 @@ Two rules replace the chance. A mutant of each fails a test in `pairs_test.go`.
 | Let stored samples run again, though they are covered | It brings back two fifths of the trials, and two holders can still run one each. |
 | Make a second cell due, as a shape is | Holders take turns, so each would run its first sample of every route before any ran a second. |
 
+With both rules the test passed 8 of 8 runs, made in the same way. 37 samples differed, and none was dropped. The rules were not counted apart there.
+
 It is still left to chance if the holder that runs the route has samples of only one cell, if both cells have the same answer, or if the route writes. A second trial that is cut off is not reported, unless its shape was due.

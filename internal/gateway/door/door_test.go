@@ -88,6 +88,7 @@ func (w *world) offer(rate int, span time.Duration) (int, time.Duration) {
 		w.arrived.Signal()
 		w.mu.Unlock()
 		time.Sleep(step)
+		synctest.Wait() // Otherwise a client who is served at this very moment could fall between two offers' counts.
 		w.mu.Lock()
 	}
 	return w.served, w.longestWait

@@ -10,6 +10,9 @@ import (
 type Set struct {
 	// App is the import path of a main package. Build it with -ldflags "-X main.release=NAME".
 	App string
+	// TypeScript, in place of App, names a folder of typescript/apps. It is bundled from a copy, whose release.ts
+	// is overwritten with `export const release: string = "NAME"`.
+	TypeScript string
 	// Releases leaves out the base release, whose name is empty.
 	Releases []Release
 	// Services starts the app's mock services on 127.0.0.1. The app needs env in its environment.
@@ -19,6 +22,8 @@ type Set struct {
 	Seed func(ctx context.Context, client *http.Client, baseURL, cell string, size int) error
 	// Play plays users' visits to seeded cells, until ctx ends or they are all done.
 	Play func(ctx context.Context, traffic Traffic) Report
+	// PlayRare is like Play, but calls the rare routes, which Play never does. It is nil if the app has none.
+	PlayRare func(ctx context.Context, traffic Traffic) Report
 }
 
 // A Release is the base release with one change.
@@ -27,6 +32,8 @@ type Release struct {
 	Bad     bool
 	Kind    Kind
 	Summary string
+	// Rare means that the change shows only on a route that PlayRare calls.
+	Rare bool
 	// Source is the address of the public report on which a bad release is modelled.
 	Source string
 }

@@ -36,6 +36,7 @@ func amidRetries(t *testing.T, test func(t *testing.T, store *refusing, b bucket
 		store.prefix.Store(new("bulk"))
 		b := bucket.Gauged(store, clock.System())
 		var reads sync.WaitGroup
+		t.Cleanup(reads.Wait) // A read that is in the store at the end needs time, which stops when the test has returned.
 		for i := range 1000 {
 			reads.Go(func() { readAtLast(t.Context(), b, fmt.Sprint("bulk", i)) })
 		}

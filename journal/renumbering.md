@@ -75,3 +75,10 @@ half of the cells went to a paused release that nobody had tried. Such a node is
 
 The mutant that counts a renumbered node's failures against the rollback had come to survive. Its test kept the rollback open with a slow successor, but the canary's cells now go back
 to a node that stays, so the rollback ended before any verdict could. The safeguard is needed: a second test loses the canary's handoffs for 15 s, and fails without it.
+
+## A number that was read too late
+
+Holds brought `Progress.Kept`, which lists the holders below the last completed release, and a release of their own for those that are not held. A new leader
+knows a renumbered node by its first number until the node reports or its record is read. If the leases were all read before that, the node was listed, and the
+leader made a release that replaced every node of the fleet, in a fleet with no groups at all. Transcript 70 showed it in 3 of 6 runs under the race detector, which shuffles
+two reads that end at the same instant. The list now stays as saved while such a holder is unheard. `TestADeadNodesOldNumberMakesNoRelease` delays the record, and fails every time without that.

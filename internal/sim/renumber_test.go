@@ -372,3 +372,18 @@ func TestANumberThatANodeCannotHaveTakenIsNotBelieved(t *testing.T) {
 		}
 	})
 }
+
+// Until the dead node's record is read, the new leader takes it for one that the rollback has left behind.
+func TestADeadNodesOldNumberMakesNoRelease(t *testing.T) {
+	scenario(t, 2, func(b *testbed) {
+		b.serve(2, "watch: 1m")
+		b.deploy(abort, fleet.Options{})
+		b.rollBack()
+		b.awaitDone("notes", 5*time.Second)
+		b.loseWithTheLeader(b.holders()[0])
+		b.Run(5 * time.Second)
+		if f := b.record(); f.Newest().Number != 3 || len(f.Progress.Kept) > 0 {
+			t.Errorf("the newest release is %d (%s), and cells are kept on %v", f.Newest().Number, f.Newest().Cause, f.Progress.Kept)
+		}
+	})
+}

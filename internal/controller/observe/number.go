@@ -38,7 +38,15 @@ func (o *Fleet) numbered(n *Node, release int) (risen bool) {
 // No release can be chosen for its replacement until its record has been read.
 func (o *Fleet) NumberInDoubt(n *Node) bool {
 	silent := n.Holds() && (n.Gone() || o.Since(n.SilentSince) >= timing.SlowAnswer)
-	return silent && n.lookup != read && slices.ContainsFunc(o.Record.Releases, func(r fleet.Release) bool {
+	return silent && o.mayBeLater(n)
+}
+
+// NumberUnheard reports whether a node that has yet to report to this leader may have a later number than is known.
+func (o *Fleet) NumberUnheard(n *Node) bool { return n.Report == nil && o.mayBeLater(n) }
+
+// mayBeLater reports whether the history has a number that a node could have taken, and its record has not settled that.
+func (o *Fleet) mayBeLater(n *Node) bool {
+	return n.lookup != read && slices.ContainsFunc(o.Record.Releases, func(r fleet.Release) bool {
 		return o.Record.MayHaveTaken(n.Release, r.Number)
 	})
 }

@@ -12,6 +12,11 @@ import (
 
 // kept returns Progress.Kept, for a fleet whose ranges are all known to be where they will stay.
 func kept(f *diagnose.Fleet, completed int) (all []fleet.Kept) {
+	// A renumbered node would seem left behind. Only a completion cannot wait, since it must say whom it leaves.
+	unheard := func(n *node) bool { return f.NumberUnheard(n.Node) }
+	if saved := f.Record.Progress; completed == saved.LastCompleted() && f.Holders.Any(unheard) {
+		return saved.Kept
+	}
 	for _, n := range f.Holders {
 		if !n.OnHold && n.Release < completed {
 			all = append(all, fleet.Kept{Release: n.Release})

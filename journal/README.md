@@ -325,7 +325,7 @@ when it was written. [The manual](../README.md#documentation) describes the prod
 
 | entry | in part replaced by |
 | --- | --- |
-| [Where a full-size rollout's time goes](where-the-time-goes.md) | [with wills and paced steps](where-the-time-goes-with-wills.md), [with loans](where-the-time-goes-with-loans.md), [with 1,000 nodes](a-thousand-nodes.md) |
+| [Where a full-size rollout's time goes](where-the-time-goes.md) | [with wills and paced steps](where-the-time-goes-with-wills.md), [with loans](where-the-time-goes-with-loans.md), [with 1,000 nodes](a-thousand-nodes.md), [in turn with 0.5.0](full-size-of-0.6.0.md) |
 | [What the rules of 0.6.0 cost](cost-of-the-rules-of-0.6.0.md) |  |
 | [Measuring and checking from outside](benchmarks.md) |  |
 | [The baseline](baseline.md) |  |

@@ -46,6 +46,8 @@ type hostTable struct {
 	// spread has, for each program, the hosts in the order in which they were sent for it.
 	spread map[string][]*machine
 	judge  slowhost.Judge
+	// stakes is by fleet ID.
+	stakes map[string]fleetStakes
 }
 
 // machine is one host. The table's mutex guards it.
@@ -76,7 +78,7 @@ type machine struct {
 func newHostTable(t *term) *hostTable {
 	return &hostTable{
 		term: t, refresh: clock.NewBell(), roster: cluster.Roster{Store: t.store, Prefix: cluster.HostsPrefix},
-		rosterTurn: make(chan struct{}, 1), byName: map[string]*machine{}, spread: map[string][]*machine{},
+		rosterTurn: make(chan struct{}, 1), byName: map[string]*machine{}, spread: map[string][]*machine{}, stakes: map[string]fleetStakes{},
 	}
 }
 

@@ -188,6 +188,7 @@ func (r *runner) pass() time.Duration {
 	r.diagnosis = diagnose.Of(o, r.diagnosis.Widespread)
 	r.advisor = r.advisor.Next(r.diagnosis)
 	r.decision = plan.Plan(r.diagnosis, r.advisor.Advice, r.decision.Memo)
+	t.hosts.noteStakes(r.id, r.decision.Stakes)
 	if r.post(current.Revision); !t.Valid() {
 		return timing.CalmTick
 	}

@@ -19,7 +19,7 @@ func (t *term) judgeHosts() {
 		waits[round%len(waits)] = t.routes.TakeWaits()
 		t.extendCharts(t.routes.TakeExperiences())
 		fleets := t.hosts.sumWaits(waits[:])
-		readings, events := t.hosts.judgeRound(worstHarms(fleets), slowhost.Gains(fleets))
+		readings, events := t.hosts.judgeRound(worstHarms(fleets), slowhost.Gains(fleets), slowhost.Delays(fleets))
 		for _, e := range append(events, t.gateways.judgeRound(readings)...) {
 			t.events.add(e)
 		}
@@ -64,16 +64,18 @@ func (h *hostTable) sumWaits(waits []routes.Waits) map[string]map[string]evidenc
 }
 
 // judgeRound returns the hosts' readings, and an event for each verdict that has changed.
-func (h *hostTable) judgeRound(harms map[string]slowhost.Harm, gains map[string]slowhost.Gain) (readings []slowhost.Reading, events []fleet.Event) {
+func (h *hostTable) judgeRound(harms map[string]slowhost.Harm, gains map[string]slowhost.Gain, delays map[string]time.Duration) (readings []slowhost.Reading, events []fleet.Event) {
 	h.mu.Lock()
 	defer h.mu.Unlock()
 	now, before := h.term.now(), h.judge
+	stakes := h.sumStakes(now)
 	readings = make([]slowhost.Reading, len(h.sorted))
 	for i, m := range h.sorted {
 		m.pulses.round.Quota = m.state.Quota
 		readings[i] = m.pulses.endRound(now)
 		readings[i].Name, readings[i].Drained, readings[i].Harm = m.Name, h.drained(m), harms[m.Name]
 		readings[i].Gain, readings[i].Copying = gains[m.Name], now < m.pulses.copyingUntil
+		readings[i].Delay, readings[i].Stake = delays[m.Name], stakes[m.Name]
 	}
 	h.judge = before.Next(now, readings)
 	suspects := slices.DeleteFunc(slices.Clone(h.sorted), func(m *machine) bool { return !h.judge.Suspects(m.Name) })
@@ -101,6 +103,33 @@ func (h *hostTable) noteCopying(names []string) {
 			m.pulses.copyingUntil = h.term.now() + timing.Evidence
 		}
 	}
+}
+
+// fleetStakes is what a fleet's last plan found it to have on each host.
+type fleetStakes struct {
+	byHost map[string]slowhost.Stake
+	at     time.Duration
+}
+
+func (h *hostTable) noteStakes(fleetID string, byHost map[string]slowhost.Stake) {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	h.stakes[fleetID] = fleetStakes{byHost, h.term.now()}
+}
+
+// sumStakes forgets those of fleets that no longer plan. The caller holds mu.
+func (h *hostTable) sumStakes(now time.Duration) map[string]slowhost.Stake {
+	sums := make(map[string]slowhost.Stake, len(h.sorted))
+	for id, stakes := range h.stakes {
+		if now-stakes.at > timing.StakeLife {
+			delete(h.stakes, id)
+			continue
+		}
+		for name, stake := range stakes.byHost {
+			sums[name] = sums[name].Plus(stake)
+		}
+	}
+	return sums
 }
 
 func verdictNews(was, is slowhost.Verdict) string {

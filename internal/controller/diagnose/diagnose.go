@@ -119,7 +119,8 @@ func Of(o *observe.Fleet, widespread time.Duration) *Fleet {
 	for _, n := range d.Nodes {
 		n.namedForTasks = n.Report == nil && !n.Launching && taskNodes[n.Name]
 		n.State, n.Symptom = d.state(n)
-		n.ShutOut, n.Evicted = d.shutOut(n), d.evicts(n)
+		leaves := d.evicts(n)
+		n.ShutOut, n.Evicted, n.Vacating = d.shutOut(n), leaves && !n.On.Slow.InTurn, leaves && n.On.Slow.InTurn
 	}
 	return d
 }

@@ -42,6 +42,8 @@ type Node struct {
 	Symptom    Symptom
 	// Evicted says that it is to hand its cells to a node of its own release, on a host that is not slow.
 	Evicted bool
+	// Vacating says the same of one that leaves as it would in a drain, except that it waits for a rollout which is on its way.
+	Vacating bool
 	// ShutOut says that it is to leave a host that some gateway cannot reach, as it would in a drain: after a copy, in its turn, and with the rollout if there is one.
 	ShutOut bool
 	Grouping

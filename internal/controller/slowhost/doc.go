@@ -7,6 +7,7 @@
 //	harm.go     Do a host's users wait far longer than others?
 //	judge.go    Which hosts are named as slow, and for how long do they stay on probation?
 //	gain.go     Would their users gain by a move?
+//	cost.go     If the host is large, is that worth what the move costs, and can it wait?
 //	vacate.go   Which of those may be emptied without doing harm?
 //	leader.go   Is it the leader that is slow?
 //	gateway.go  Which gateways are slow?

@@ -33,6 +33,8 @@ type Verdict struct {
 	// Vacate says that its nodes are to leave, as far as other hosts have room. Otherwise Kept may say why they stay.
 	Vacate bool
 	Kept   string
+	// InTurn says that they leave as in a drain: after a copy, and with the rollout if there is one. Otherwise they all go at once, before any other step.
+	InTurn bool
 	// ReliefExpected says that other work takes its processors or its disk stalls, and that it will be emptied within seconds if its users wait.
 	// Its nodes then queue requests that they would otherwise refuse. It needs no Cause.
 	ReliefExpected bool
@@ -81,6 +83,8 @@ type record struct {
 	measured rounds
 	// stalled and late are sums in which older rounds count less: of the supervisor's stalls, and of the worst pulses.
 	stalled, late time.Duration
+	// lost is such a sum of its users' Delay, and calm is when no rollout of its cells was last on its way.
+	lost, calm time.Duration
 	// spells counts the times that it was named. The last began at named, and it was last slow at ailed. It was last to be emptied from vacated.
 	spells                int
 	named, ailed, vacated time.Duration
@@ -113,11 +117,12 @@ func (j Judge) Next(now time.Duration, readings []Reading) Judge {
 	}
 	all := make([]*record, len(readings))
 	for i, reading := range readings {
-		all[i] = &record{}
+		all[i] = &record{calm: now}
 		if last := j.hosts[reading.Name]; last != nil {
 			*all[i] = *last
 		}
 		all[i].takeIn(reading)
+		all[i].weigh(now)
 		next.hosts[reading.Name] = all[i]
 	}
 	var peers [symptomCount][]int

@@ -32,6 +32,9 @@ type Reading struct {
 	Quota float64
 	Harm  Harm
 	Gain  Gain
+	// Delay is as Delays returns it.
+	Delay time.Duration
+	Stake Stake
 	// Copying says that its nodes are fetching or sending cells' files at BriskCopy or more.
 	Copying bool
 	// loadCounts says that its own load is no excuse.

@@ -1,6 +1,7 @@
 package slowhost
 
 import (
+	"cmp"
 	"slices"
 	"time"
 )
@@ -35,11 +36,12 @@ func vacate(now time.Duration, all []*record) {
 		case !r.gains():
 			r.Kept = "fewer than a tenth of its requests would be spared a wait of " + noticeable.String()
 		default:
-			if r.Kept = r.objection(now, inService, sound); r.Kept == "" {
+			if r.Kept = cmp.Or(r.objection(now, inService, sound), r.tooCostly(now)); r.Kept == "" {
 				makeWay(inService)
 				r.empty(now)
 			}
 		}
+		r.InTurn = r.InTurn && r.mayTakeTurns(now)
 		r.ReliefExpected = r.expectsRelief(now, inService, sound)
 	}
 }
@@ -48,7 +50,8 @@ func (r *record) empty(now time.Duration) {
 	if !r.emptied() {
 		r.emptyings++
 	}
-	r.Vacate, r.vacated = true, now
+	// Safeguard: a large host's cells are copied before they leave.
+	r.Vacate, r.InTurn, r.vacated = true, r.large(), now
 }
 
 func (r *record) indispensable(sound []*record) bool {

@@ -18,6 +18,8 @@ import (
 type Memo struct {
 	// UnknownSince is when the fleet's health became unknown, or zero if it is known.
 	UnknownSince time.Duration
+	// Closing has the hosts whose live nodes close a gate, and since when they have without a break.
+	Closing map[string]time.Duration
 }
 
 // Report is what the nodes' reports show.
@@ -38,6 +40,20 @@ func (r Report) Restored() bool { return r.Stale == nil && r.Restoring == nil }
 
 // Good reports whether nothing is wrong or unknown.
 func (r Report) Good() bool { return r.Restored() && r.Unheld == nil && r.Lagging == nil }
+
+// InTheWay names the hosts whose nodes have closed a gate for seconds on end. It names none if a sound host is among them, since no emptying would open the gate.
+func (r Report) InTheWay(f *diagnose.Fleet) (names []string) {
+	for name, since := range r.Memo.Closing {
+		if f.Since(since) >= timing.HoldsUp {
+			names = append(names, name)
+		}
+	}
+	// Safeguard: no host is blamed for a gate that sound ones close too.
+	if len(names) > 1 && slices.ContainsFunc(names, func(name string) bool { return !f.Host(name).Slow.Named() }) {
+		return nil
+	}
+	return names
+}
 
 // Check weighs the holders' reports. Last is the Memo of the Report before.
 func Check(f *diagnose.Fleet, last Memo) Report { return check(f, f.Holders, last) }
@@ -60,7 +76,9 @@ func check(f *diagnose.Fleet, holders diagnose.Nodes, last Memo) (r Report) {
 		unheld.Add(unreported{f.Unknown})
 	}
 	older := sync.OnceValue(func() bool { return f.Nodes.Any((*diagnose.Node).PredatesWills) })
+	faults := func() int { return unheld.Count + stale.Count + lagging.Count + restoring.Count }
 	for _, n := range holders {
+		before := faults()
 		switch outdated := staleness(f, n); {
 		// Its troubles are what the rollout is there to end. But a recovery that failed may still be moving ranges.
 		case f.WrittenOff(n) && !n.Fenced():
@@ -97,6 +115,12 @@ func check(f *diagnose.Fleet, holders diagnose.Nodes, last Memo) (r Report) {
 		case n.Report.Storage.Restoring > 0:
 			restoring.Add(cellsRestoring{n.Name, n.Report.Storage.Restoring})
 			r.Ask = append(r.Ask, n.Name)
+		}
+		if faults() > before && !n.Gone() {
+			if r.Memo.Closing == nil {
+				r.Memo.Closing = map[string]time.Duration{}
+			}
+			r.Memo.Closing[n.Host] = wait.Since(last.Closing[n.Host], f.Now, true)
 		}
 	}
 	r.Unreached = unreached(f)

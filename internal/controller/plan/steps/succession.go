@@ -70,7 +70,9 @@ func (m Maker) going(roll *rollout.State) []*node {
 	f := m.Fleet
 	var leading, broken, drained, superseded, rest []*node
 	for _, n := range f.Holders {
-		must := rollsAlone(n, roll) || n.On.Drained || n.ShutOut || f.Expiring(n)
+		// Safeguard: no emptying in turn goes before the steps of a rollout.
+		vacates := n.Vacating && roll.Phase != rollout.Moving
+		must := rollsAlone(n, roll) || n.On.Drained || n.ShutOut || vacates || f.Expiring(n)
 		switch {
 		case !must || m.seenTo(n, roll):
 		case roll.GoesFirst(n):
@@ -79,7 +81,7 @@ func (m Maker) going(roll *rollout.State) []*node {
 			leading = append(leading, n)
 		case f.Failing(n.Release):
 			broken = append(broken, n)
-		case n.On.Drained, n.ShutOut:
+		case n.On.Drained, n.ShutOut, vacates:
 			drained = append(drained, n)
 		case n.Release != f.Record.Progress.LastCompleted():
 			superseded = append(superseded, n)
@@ -171,6 +173,8 @@ func (m Maker) successor(n *node, roll *rollout.State, otherHost string) place.N
 		return place.Need{Release: n.Release, Source: n, Avoid: n.Host, Why: "to drain " + n.Host}
 	case n.ShutOut:
 		return place.Need{Release: n.Release, Source: n, Avoid: n.Host, Why: "to leave " + n.Host + ", which a gateway cannot reach"}
+	case n.Vacating:
+		return leavingSlowHost(n)
 	case n.Said().Spent:
 		return place.Need{Release: n.Release, Source: n, Prefer: n.Host, Why: "to be rid of the temporary files of " + n.Name}
 	}

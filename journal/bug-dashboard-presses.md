@@ -16,3 +16,6 @@ a second after any dialog closes. Making it `inert` would do that too, but would
 Tests: `TestNothingUnderADialogActsJustAfterItCloses`, `TestAPressOnAPageThatIsOutOfDateIsKeptOrRefused`,
 `TestAnOrderGivenAsThePageLeavesGoesWithIt`. Each failed before its fix. `TestDashboardInABrowser` used to open a second dialog in the
 instant in which the first closed, and now checks that it cannot.
+
+`TestAnOrderGivenAsThePageLeavesGoesWithIt` failed once, and left no cause. It let the other controller answer at once, so the press could fall in that very instant.
+That is a guess: 75 runs with a random delay before the press all passed. The other controller now answers only after the press.

@@ -1,6 +1,7 @@
 package admin
 
 import (
+	"context"
 	"encoding/json"
 	"fmt"
 	"net/http"
@@ -257,8 +258,18 @@ func TestAnOrderGivenAsThePageLeavesGoesWithIt(t *testing.T) {
 			api.ServeHTTP(rw, r)
 		}
 	})
-	b.Evaluate(fmt.Sprintf(`import("./api.js").then((api) => { api.moveTo(%q); document.getElementById("pause").click() })`, w.addrs[1]))
-	b.Await("location.host === %q", w.addrs[1])
+	// The other controller answers only after the press, so the move is still under way then.
+	pressed, press := context.WithCancel(t.Context())
+	other := httptest.NewServer(http.HandlerFunc(func(rw http.ResponseWriter, r *http.Request) {
+		<-pressed.Done()
+		w.servers[1].Config.Handler.ServeHTTP(rw, r)
+	}))
+	t.Cleanup(other.Close)
+	b.Evaluate(`import("./api.js").then((api) => window.api = api)`)
+	b.Await("window.api")
+	b.Evaluate(fmt.Sprintf(`api.moveTo(%q); document.getElementById("pause").click()`, other.Listener.Addr()))
+	press()
+	b.Await("location.host === %q", other.Listener.Addr())
 	w.epoch.Add(1)
 	b.AwaitText("#notice", "Paused notes")
 }

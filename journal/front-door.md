@@ -30,6 +30,7 @@ if the cell that they choose is on that release, by the gateway's hint. That als
 The design asked for a difference when a *sampled* path changes its cell. But a path that nobody has called lately has data too, and a fleet may keep no samples. Samples' paths are also users' values, which the leader never sees.
 Two tables can be compared without any: they tell paths apart only by length and fixed segments, so one made-up path for each pair of routes and each length covers all.
 `TestAnyPathThatChangesItsCellIsAmongTheMoves` checks that against every path of up to five segments, on random tables. The cost is that removing a route which nobody ever used holds too.
+At first that path had no empty segment, which a `*` takes and a `{name}` does not. So from `/a/*` to `/a` and `/a/{x}/*`, the loss of `/a/` went unseen. That test found it once in about 2,000 pairs of tables.
 
 Two traps were found by reading. A waiting difference makes its route a suspect, of which the next comparison demands a sample that cannot exist, so these are left out of the suspects.
 And a fleet's first routes can keep every cell and still break the app, which then sees another path. That is a difference too.

@@ -47,17 +47,18 @@ func (t Table) orFirstSegment() Table {
 	return t
 }
 
-// examples has, for each route of t with each of next and with none, the least special path of each length that both could match.
+// examples has, for each route of t with each of next and with none, the least special paths of each length that both could match.
+// What only a * takes is empty, since then no other route's {name} matches. But a route may end in a slash, so the last segment comes both ways.
 func (t Table) examples(next Table) (all [][]string) {
 	for _, old := range t.orFirstSegment() {
 		for _, other := range append(slices.Clip(next.orFirstSegment()), old) {
 			for length := 1; length <= MostSegments+1; length++ {
 				path := make([]string, length)
-				for i := range path {
-					path[i] = fmt.Sprintf("{%d}", i) // No fixed segment has a brace.
-				}
 				other.fix(path)
 				old.fix(path)
+				if last := length - 1; path[last] == "" {
+					all = append(all, append(slices.Clone(path[:last]), madeUp(last)))
+				}
 				all = append(all, path)
 			}
 		}
@@ -65,11 +66,18 @@ func (t Table) examples(next Table) (all [][]string) {
 	return all
 }
 
-// fix gives a path the route's fixed segments.
+// madeUp returns a segment that no route has, since no fixed one has a brace.
+func madeUp(place int) string { return fmt.Sprintf("{%d}", place) }
+
+// fix gives a path the route's fixed segments, and something for each {name}.
 func (r Route) fix(path []string) {
 	for i, segment := range r.segments() {
-		if i < len(path) && segment != rest && !isPlaceholder(segment) {
+		switch {
+		case i >= len(path), segment == rest:
+		case !isPlaceholder(segment):
 			path[i] = segment
+		case path[i] == "":
+			path[i] = madeUp(i)
 		}
 	}
 }

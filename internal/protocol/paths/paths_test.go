@@ -55,6 +55,8 @@ func TestOnlyAChangeForAPathThatWasServedIsAMove(t *testing.T) {
 		{"/r/{id}/*=r.{id}", "/r/{id}=r.{id}", "[{/r/{id}/* r.{id} no cell}]"},
 		{"/r/{id}/*=r.{id}", "/r/{id}/*=room.{id}", "[{/r/{id}/* r.{id} room.{id} by /r/{id}/*}]"},
 		{"/r/{id}/*=r.{id}", "/r/new=lobby /r/{id}/*=r.{id}", "[{/r/{id}/* r.{id} lobby by /r/new}]"},
+		{"/a/*=a", "/a=a /a/{x}/*=a", "[{/a/* a no cell}]"},
+		{"/a/*=a", "/a=a /a/=a /a/{x}/*=a", "[{/a/* a no cell}]"},
 		{"/{a}/{b}={a}", "/{b}/{a}={a}", "[{/{a}/{b} {a} {a} by /{b}/{a}}]"},
 		{"", "/{id}/*={id}", "[{/{cell}/* {cell} {id}, and the app sees another path}]"},
 	} {

@@ -5,8 +5,6 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
-	"slices"
-	"strings"
 
 	"sluice.dev/sluice"
 	"sluice.dev/sluice/internal/bench/rig"
@@ -32,6 +30,5 @@ func buildAgents(ctx context.Context, source, out string, n rig.Notes) error {
 		return err
 	}
 	// Files that are named on the command line get their imports from the module of the working directory.
-	files = slices.DeleteFunc(files, func(file string) bool { return strings.HasSuffix(file, "_test.go") })
 	return rig.Build(ctx, source, files[0], out, n.LinkerFlags(), files[1:]...)
 }

@@ -7,14 +7,13 @@ import (
 	"go/token"
 	"go/types"
 	"io"
-	"io/fs"
 	"os"
 	"os/exec"
+	"path/filepath"
 	"regexp"
 	"strings"
 	"testing"
 
-	"sluice.dev/sluice"
 	"sluice.dev/sluice/internal/testkit"
 )
 
@@ -95,8 +94,8 @@ func TestEveryGoExampleInTheDocsCompiles(t *testing.T) {
 		}
 	}
 	var apps strings.Builder
-	for _, path := range testkit.Must(fs.Glob(sluice.Source(), "examples/*/*.go")) {
-		apps.Write(testkit.Must(fs.ReadFile(sluice.Source(), path)))
+	for _, path := range testkit.Must(filepath.Glob("../../examples/*/*.go")) {
+		apps.Write(testkit.Must(os.ReadFile(path)))
 	}
 	for path, page := range pages(t) {
 		for _, example := range blocks(page, "go") {

@@ -151,7 +151,7 @@ func (f files) addPackage(source fs.FS, dir string) (needs []string, err error) 
 	for _, entry := range entries {
 		name := path.Join(dir, entry.Name())
 		// source.go embeds the whole module, of which the copy has only a part.
-		if path.Ext(name) != ".go" || strings.HasSuffix(name, "_test.go") || name == "source.go" {
+		if path.Ext(name) != ".go" || name == "source.go" {
 			continue
 		}
 		data, err := fs.ReadFile(source, name)

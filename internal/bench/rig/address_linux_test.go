@@ -16,8 +16,7 @@ func TestAReservedAddressIsGivenToNobodyElse(t *testing.T) {
 			t.Fatalf("%s was given out twice", addr)
 		}
 		reserved[addr] = true
-	}
-	for addr := range reserved {
+		// Not later: a reservation does not keep out another process that names the port, as one does that restarts a server.
 		testkit.Must(net.Listen("tcp", addr)).Close()
 	}
 }

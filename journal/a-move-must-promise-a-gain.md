@@ -33,3 +33,34 @@ Users of a host that is slow by 200 ms stay on it, and their fleet is `Degraded`
 Its fault test had expected it to be emptied. That now expects the relay to leave it, and then makes it stand still too.
 
 The judge's tests hold each symptom for ten minutes with a median of 66 ms, and no host is emptied. **This has not run at full size.**
+
+## Large hosts (SERVE87)
+
+It then [ran with 30 million cells](a-thousand-nodes.md), and hosts were emptied 13 times in 15 minutes. The rule asked for a gain, but knew nothing of the cost. Three bad seconds moved 2.2 GB with no copy,
+which took about 35 s a host while half of its requests waited 2 s. On a small host the same move is over in a second, which is why no test had minded.
+
+So a host with over 256 MiB of cells must meet three more rules. Smaller ones are treated as before.
+
+1. **Its users must have lost more than the move would cost them.** Each second adds their mean wait beyond that elsewhere, counting only waits over 262 ms, and forgets a 300th of the sum.
+   The cost is 2 s for each 64 MiB beyond the 256. For 2 GiB that is 56 s: a mean of 2 s gets there in 30 s, and one under 0.19 s never does.
+2. **A rollout or rollback that is on its way goes first,** for up to five minutes. One that stands at a stop does not.
+3. **Its nodes leave in turn, after a copy,** as in a drain. A rollback that begins meanwhile takes its own nodes off the host, and the others wait for its end. After two minutes, the rest go at once.
+
+None of that applies if the disk fails, or if the host's nodes have closed the gate for 3 s on end while a step is wanted, and no sound host's have. It is then emptied at once, as before. A brisk restore does not count as that.
+
+| option | verdict |
+| --- | --- |
+| A higher floor or a longer run, for every host | A small host that stands still would keep its users waiting, for a move that costs nothing. And no run is long enough where one host is the worst for minutes. |
+| The sum, of the share and wait that the status tells | That is the largest share that stands out. It would miss a tenth of requests waiting 8 s behind a median of 66 ms. |
+| Take the warm copies off the cost | The guess would be better, but could only empty more hosts. Not built. |
+| Let the planner pass over an emptying in a rollback, unless the gate is closed | The slowest host closes the gate for a moment after every step. And the nodes that were passed over would move twice in the end. |
+| Let a rollback's steps pass nodes that are restoring | It weakens the gate. Not built. |
+| **The judge is told each host's bytes, and whether it is in a rollout or in its way** | Chosen. The limits on how many hosts are emptied, and how often, stay in one place. |
+
+The simulation had no users' waits, so its tests now post them to the leader as a gateway does, and have nodes report a GiB each. Each rule has a mutant that one of those tests or the judge's finds.
+A host that never ends a restore is empty within 6 s there, and the rollback ends within 3 more.
+
+`sluice bench slow-host --hosts 4 --nodes 8 --cells 4000 --rate 300` ran once on a busy machine: the host was named after 3.9 s and empty after 4.2. A scratch build in which 1 MiB is large took 3.9 and 4.4 s, in two steps. No request failed in either.
+
+**What is left.** These rules have not run at full size, and the cost comes from one run. A large host that closes the gate is still emptied with no copy (SERVE24). One with only timers and mail keeps its nodes, unless it closes the gate.
+A new leader counts only the bytes of nodes that have reported, so a host that it names before they have is taken for small.

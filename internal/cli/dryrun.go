@@ -73,7 +73,7 @@ func printRehearsal(w io.Writer, r fleet.Rehearsal, compared *fleet.Comparison) 
 		return []any{r.Route, r.Tried, r.Failed, r.Excused}
 	})
 	if r.Cells.Alike > 0 {
-		fmt.Fprintf(w, "The migrations touch no row, so %d of the cells passed by the trial of another with the same schema.\n", r.Cells.Alike)
+		fmt.Fprintf(w, "The migrations touch no row, so %d of the cells passed because another with the same schema did.\n", r.Cells.Alike)
 	}
 	if r.Cells.Unchecked > 0 {
 		fmt.Fprintf(w, "App.Check samples the cells that are not whole on a disk, so it has not seen %d of the cells.\n", r.Cells.Unchecked)

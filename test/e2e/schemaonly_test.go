@@ -9,7 +9,7 @@ import (
 
 func TestAnAddedColumnIsTriedOnceForEachSchema(t *testing.T) {
 	s := startShelf(t, "")
-	s.says("deploy "+fleet+" "+s.program("adds")+" --dry-run", 0, "of the cells passed by the trial of another with the same schema")
+	s.says("deploy "+fleet+" "+s.program("adds")+" --dry-run", 0, "of the cells passed because another with the same schema did")
 
 	s.Run("cell", "exec", fleet, "shelf-33", "ALTER TABLE items ADD COLUMN colour TEXT")
 	s.says("deploy "+fleet+" "+s.program("adds")+" --wait", 1, `"shelf-33"`, "duplicate column name")

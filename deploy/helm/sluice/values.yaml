@@ -57,7 +57,7 @@ supervisor:
   drainTimeoutSeconds: 210
   extraArgs: []
 
-# Sluice's own store, as one pod, for a trial. In production, use a bucket.
+# Sluice's own store, as one pod, for trying Sluice out. In production, use a bucket.
 store:
   enabled: false
   resources:

@@ -14,7 +14,7 @@ import (
 const maxExchanges, maxTranscriptBytes = 256, 8 << 20
 
 // ErrTranscriptFull is the error for a further question.
-var ErrTranscriptFull = errors.New("the trial asks too many questions")
+var ErrTranscriptFull = errors.New("the sample asks too many questions")
 
 // Exchange is a question with its answer. It travels in gob, between programs of different releases.
 type Exchange struct {

@@ -15,7 +15,7 @@ import (
 // A sealed process can reach no cell. So a question that a trial has brought no answer to ends the run,
 // and goes back in its Result. The holder puts it to the real cell, and sends the trial again.
 
-var errNoAnswerYet = errors.New("the trial has brought no answer to it")
+var errNoAnswerYet = errors.New("the sample has no answer to it")
 
 // openQuestions has those of one run.
 type openQuestions struct {

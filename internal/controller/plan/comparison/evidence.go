@@ -303,6 +303,6 @@ func (t try) shortfall(s subject, e evidence, suspects []string) (c fleet.Compar
 	case !slices.ContainsFunc(c.Differences, isNoLoss):
 		why = "no node has a sample of these routes any more"
 	}
-	c.Unfinished = cmp.Or(why, "trials took too long or failed, or their cells could not be read")
+	c.Unfinished = cmp.Or(why, "samples took too long or failed, or their cells could not be read")
 	return c
 }

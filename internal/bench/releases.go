@@ -8,10 +8,12 @@ import (
 	"fmt"
 	"hash/fnv"
 	"io"
+	"maps"
 	"os"
 	"os/exec"
 	"runtime"
 	"slices"
+	"strings"
 	"sync"
 	"time"
 
@@ -27,6 +29,7 @@ import (
 const (
 	corpusStep   = "corpus"
 	rollbackStep = "rollback"
+	harmlessStep = "harmless"
 )
 
 // maxParallel leaves descriptors for the requests that hang: a trial keeps some 300 open, and up to 4,000.
@@ -42,6 +45,8 @@ type Releases struct {
 	// Only has names and kinds of releases, and Sets names of sets. Empty, they leave none out.
 	Only []string `json:"only,omitempty"`
 	Sets []string `json:"sets,omitempty"`
+	// Harmless is how many deploys the harmless step makes.
+	Harmless int `json:"harmless"`
 	// Repeat is how often each release is tried, and Parallel how many trials run at once.
 	Repeat   int    `json:"repeat"`
 	Parallel int    `json:"parallel"`
@@ -57,18 +62,23 @@ func DefaultReleases() Releases {
 	return Releases{
 		Setup: corpus.Setup{
 			Hosts: 2, Nodes: 4, Cells: 2000, Rate: 400, StoreLatency: 20 * time.Millisecond, Warmup: 5 * time.Second, Patience: 3 * time.Minute,
+			RareDeploys: 10, RareRestart: true,
 		},
-		Steps: []string{corpusStep, rollbackStep}, Repeat: 1, Parallel: min(max(1, runtime.NumCPU()/2), maxParallel), Seed: 1,
+		Steps: []string{corpusStep, rollbackStep}, Harmless: 300, Repeat: 1, Parallel: min(max(1, runtime.NumCPU()/2), maxParallel), Seed: 1,
 	}
 }
 
 // Check reports what is wrong with the workload.
 func (w Releases) Check() error {
 	switch {
-	case len(w.Steps) == 0 || slices.ContainsFunc(w.Steps, func(s string) bool { return s != corpusStep && s != rollbackStep }):
-		return fmt.Errorf("the steps are %s and %s", corpusStep, rollbackStep)
-	case min(w.Hosts, w.Nodes, w.Repeat, w.Parallel) < 1 || w.Rate <= 0 || w.Warmup <= 0 || w.Patience <= 0:
-		return errors.New("hosts, nodes, repeat, parallel, rate, warm-up and patience must be above zero")
+	case len(w.Steps) == 0 || slices.ContainsFunc(w.Steps, func(s string) bool { return s != corpusStep && s != rollbackStep && s != harmlessStep }):
+		return fmt.Errorf("the steps are %s, %s and %s", corpusStep, rollbackStep, harmlessStep)
+	case slices.Contains(w.Steps, harmlessStep) && (len(w.Sets) == 0 || slices.ContainsFunc(w.Sets, func(s string) bool { return ownApps[s].Play == nil })):
+		return fmt.Errorf("the step %s needs some of the sets %s", harmlessStep, strings.Join(slices.Sorted(maps.Keys(ownApps)), ", "))
+	case w.RareDeploys < 0:
+		return errors.New("the deploys after a rare route's last call cannot be fewer than none")
+	case min(w.Hosts, w.Nodes, w.Repeat, w.Parallel, w.Harmless) < 1 || w.Rate <= 0 || w.Warmup <= 0 || w.Patience <= 0:
+		return errors.New("hosts, nodes, repeat, parallel, harmless, rate, warm-up and patience must be above zero")
 	case w.Cells < corpus.MinCells:
 		return fmt.Errorf("there must be at least %d cells", corpus.MinCells)
 	}
@@ -159,21 +169,25 @@ func (w Releases) Run(ctx context.Context, progress io.Writer) (report ReleasesR
 	if err != nil {
 		return report, err
 	}
-	var trials, rollback []corpus.Trial
+	var trials, harmless, rollback []corpus.Trial
 	if slices.Contains(w.Steps, corpusStep) {
 		trials = w.plan(chosen)
+	}
+	if slices.Contains(w.Steps, harmlessStep) {
+		harmless = w.planHarmless()
 	}
 	if slices.Contains(w.Steps, rollbackStep) {
 		plain := all[slices.IndexFunc(all, func(r catalog.Release) bool { return r.Name == catalog.Plain })]
 		rollback = []corpus.Trial{{Release: plain, Seed: w.Seed, Dir: rollbackStep, Undo: true}}
 	}
-	if w.Programs, err = w.build(ctx, slices.Concat(trials, rollback), progress); err != nil {
+	if w.Programs, err = w.build(ctx, slices.Concat(trials, harmless, rollback), progress); err != nil {
 		return report, err
 	}
-	var errs [2]error
+	var errs [3]error
 	report.Trials, errs[0] = w.try(ctx, trials, progress)
+	report.Harmless, errs[1] = w.try(ctx, harmless, progress)
 	// This one is timed with the machine to itself.
-	report.Rollback, errs[1] = w.try(ctx, rollback, progress)
+	report.Rollback, errs[2] = w.try(ctx, rollback, progress)
 	report.sumUp()
 	return report, cmp.Or(context.Cause(ctx), errors.Join(errs[:]...))
 }
@@ -181,16 +195,19 @@ func (w Releases) Run(ctx context.Context, progress io.Writer) (report ReleasesR
 // build links every program first, so that the linker is no part of the trials' noise.
 func (w Releases) build(ctx context.Context, trials []corpus.Trial, progress io.Writer) (map[string]string, error) {
 	var names []string
+	others := map[ownBuild]bool{}
 	for _, t := range trials {
 		if _, own := ownApps[t.Release.Set]; !own {
 			names = append(names, corpus.Needs(t.Release)...)
-		} else if _, _, err := w.Builds.ownAppPrograms(ctx, t.Release); err != nil {
-			return nil, err
+			continue
+		}
+		for _, b := range w.buildsOf(t) {
+			others[b] = true
 		}
 	}
 	slices.Sort(names)
 	names = slices.Compact(names)
-	fmt.Fprintf(progress, "Linking %d programs...\n", len(names))
+	fmt.Fprintf(progress, "Linking %d programs...\n", len(names)+len(others))
 	var mu sync.Mutex
 	paths := map[string]string{}
 	group, ctx := errgroup.WithContext(ctx)
@@ -204,37 +221,50 @@ func (w Releases) build(ctx context.Context, trials []corpus.Trial, progress io.
 			return err
 		})
 	}
+	for b := range others {
+		group.Go(func() error {
+			_, err := w.Builds.ownApp(ctx, b.set, b.release, b.number)
+			return err
+		})
+	}
 	return paths, group.Wait()
 }
 
 func (w Releases) try(ctx context.Context, trials []corpus.Trial, progress io.Writer) ([]corpus.Outcome, error) {
-	outcomes, errs := make([]corpus.Outcome, len(trials)), make([]error, len(trials))
+	outcomes, errs := make([][]corpus.Outcome, len(trials)), make([]error, len(trials))
 	var mu sync.Mutex
 	var group errgroup.Group
 	group.SetLimit(w.Parallel)
 	for i, t := range trials {
 		group.Go(func() error {
-			o, err := w.tryOne(ctx, t)
+			all, err := w.tryOne(ctx, t)
 			if err != nil {
 				errs[i] = fmt.Errorf("%s: %w", t.Dir, err)
 			}
 			mu.Lock()
 			defer mu.Unlock()
-			outcomes[i] = o
-			fmt.Fprintf(progress, "%s: %s\n", t.Dir, cmp.Or(o.Ending, "not finished"))
+			outcomes[i] = all
+			var endings []string
+			for _, o := range all {
+				endings = append(endings, string(cmp.Or(o.Ending, notFinished)))
+			}
+			fmt.Fprintf(progress, "%s: %s\n", t.Dir, strings.Join(endings, ", "))
 			return nil
 		})
 	}
 	_ = group.Wait() // The errors are in errs.
-	return outcomes, errors.Join(errs...)
+	return slices.Concat(outcomes...), errors.Join(errs...)
 }
 
 // tryOne keeps the cluster's folder if it was asked to, or if its logs will be needed.
-func (w Releases) tryOne(ctx context.Context, t corpus.Trial) (o corpus.Outcome, err error) {
-	o.Release = t.Release
+func (w Releases) tryOne(ctx context.Context, t corpus.Trial) (all []corpus.Outcome, err error) {
 	if t.Dir, err = w.folder(ctx, t.Dir); err == nil {
-		o, err = w.tryAny(ctx, t)
+		all, err = w.tryAny(ctx, t)
 	}
+	if len(all) == 0 {
+		all = []corpus.Outcome{{Release: t.Release, State: t.State}}
+	}
+	o := &all[len(all)-1]
 	if err != nil {
 		o.Misses = append(o.Misses, "it could not be finished: "+err.Error())
 	}
@@ -246,7 +276,7 @@ func (w Releases) tryOne(ctx context.Context, t corpus.Trial) (o corpus.Outcome,
 	case w.Dir == "":
 		_ = os.RemoveAll(t.Dir)
 	}
-	return o, err
+	return all, err
 }
 
 // folder makes a new one for a trial.

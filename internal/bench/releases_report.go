@@ -18,6 +18,8 @@ type ReleasesReport struct {
 	// Trials are those of the corpus step, and Rollback has that of the rollback step.
 	Trials   []corpus.Outcome `json:"trials"`
 	Rollback []corpus.Outcome `json:"rollback,omitempty"`
+	// Harmless has the deploys of the harmless step.
+	Harmless []corpus.Outcome `json:"harmless,omitempty"`
 	// Results sums up each set, and then the rollback step.
 	Results []Result `json:"results"`
 }
@@ -29,7 +31,10 @@ func (r *ReleasesReport) sumUp() {
 	for rest := r.Trials; len(rest) > 0; {
 		set := rest[0].Release.Set
 		size := len(those(rest, func(o corpus.Outcome) bool { return o.Release.Set == set }))
-		r.Results, rest = append(r.Results, sumUpSet(set, rest[:size])), rest[size:]
+		r.Results, rest = append(r.Results, sumUpSet(corpusStep+"/"+set, rest[:size])), rest[size:]
+	}
+	if len(r.Harmless) > 0 {
+		r.Results = append(r.Results, sumUpSet(harmlessStep, r.Harmless))
 	}
 	for _, o := range r.Rollback {
 		result := Result{Step: rollbackStep, Misses: o.Misses}
@@ -49,8 +54,8 @@ func those(all []corpus.Outcome, keep func(corpus.Outcome) bool) []corpus.Outcom
 	return slices.DeleteFunc(slices.Clone(all), func(o corpus.Outcome) bool { return !keep(o) })
 }
 
-func sumUpSet(set string, trials []corpus.Outcome) Result {
-	r := Result{Step: corpusStep + "/" + set}
+func sumUpSet(step string, trials []corpus.Outcome) Result {
+	r := Result{Step: step}
 	var bad, caught, met, healthy, alarms, failed, lockedOut int
 	var reached float64
 	var rollbacks []float64
@@ -100,7 +105,7 @@ func sumUpSet(set string, trials []corpus.Outcome) Result {
 	return r
 }
 
-// Print writes a row for each trial, the sums, and a line for scripts for each of those.
+// Print writes a row for each trial, the sums, a line for scripts for each of those, and the targets.
 func (r ReleasesReport) Print(w io.Writer) {
 	table := tabwriter.NewWriter(w, 0, 0, 2, ' ', 0)
 	for i, o := range r.Trials {
@@ -133,4 +138,5 @@ func (r ReleasesReport) Print(w io.Writer) {
 		all.Results = []Result{result}
 		fmt.Fprintln(w, all.Line())
 	}
+	printTargets(w, slices.Concat(r.Trials, r.Harmless))
 }

@@ -14,7 +14,8 @@ func benchReleasesCommand(g *globals) *cobra.Command {
 		Use:   "releases",
 		Short: "Try bad releases against the gate, and healthy ones that look bad",
 		Long: "Try releases of a task tracker against the gate, each on a cluster of its own. The step corpus deploys each under\n" +
-			"traffic, and reports its verdict and the harm that it did. The step rollback times one from a finished rollout.",
+			"traffic, and reports its verdict and the harm that it did. The step rollback times one from a finished rollout.\n" +
+			"The step harmless deploys releases of a --set that change no behaviour, to quiet, busy and restarted fleets.",
 		Args: cobra.NoArgs,
 		RunE: func(cmd *cobra.Command, _ []string) error {
 			if err := w.Check(); err != nil {
@@ -35,6 +36,9 @@ func benchReleasesCommand(g *globals) *cobra.Command {
 	f.StringSliceVar(&w.Only, "only", nil, "try only releases of these `names` or kinds: reads, migration, work, other, healthy")
 	f.StringSliceVar(&w.Sets, "set", nil, "try only the releases of these `sets`")
 	f.IntVar(&w.Repeat, "repeat", w.Repeat, "how often each release is tried")
+	f.IntVar(&w.Harmless, "harmless", w.Harmless, "how many deploys the step harmless makes, ten to a fleet")
+	f.IntVar(&w.RareDeploys, "rare-deploys", w.RareDeploys, "deploys between a rare route's last call and the release that breaks it")
+	f.BoolVar(&w.RareRestart, "rare-restart", w.RareRestart, "restart the cluster after those")
 	f.IntVar(&w.Parallel, "parallel", w.Parallel, "how many releases are tried at once")
 	f.StringVar(&w.Settings, "settings", "", "more of the fleet file, as `YAML`")
 	f.Uint64Var(&w.Seed, "seed", w.Seed, "decides the cells and the traffic")

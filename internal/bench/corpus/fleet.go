@@ -8,10 +8,12 @@ import (
 	"net/http"
 	"strconv"
 	"strings"
+	"time"
 
 	"go.yaml.in/yaml/v3"
 
 	"sluice.dev/sluice/internal/bench/corpus/catalog"
+	"sluice.dev/sluice/internal/bench/rig"
 )
 
 const (
@@ -63,11 +65,11 @@ func (t *trial) deploy(ctx context.Context, name string) error {
 }
 
 // rollback overrules a refusal, since what a release leaves behind is measured under the program before it.
-func (t *trial) rollback(ctx context.Context) error {
-	args := []string{"rollback", fleetName, "--wait", "--timeout", t.Patience.String()}
-	_, err := t.cli.Run(ctx, args...)
+func rollback(ctx context.Context, cli rig.CLI, patience time.Duration) error {
+	args := []string{"rollback", fleetName, "--wait", "--timeout", patience.String()}
+	_, err := cli.Run(ctx, args...)
 	if err != nil && strings.Contains(err.Error(), "so nothing was changed") {
-		_, err = t.cli.Run(ctx, append(args, "--force")...)
+		_, err = cli.Run(ctx, append(args, "--force")...)
 	}
 	return err
 }
@@ -161,5 +163,5 @@ func (t *trial) deployAndUndo(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	return t.rollback(ctx)
+	return rollback(ctx, t.cli, t.Patience)
 }

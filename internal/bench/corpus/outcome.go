@@ -21,6 +21,8 @@ const (
 	Passed  Ending = "passed"
 	// Held means that the release differs from the old one, and waits for a person.
 	Held Ending = "held"
+	// Untested means that it waits only because some route could not be compared, as a sound release would.
+	Untested Ending = "untested"
 	// Undecided means that the rollout had neither ended nor been judged in time.
 	Undecided Ending = "undecided"
 )
@@ -33,6 +35,8 @@ type Outcome struct {
 	Release catalog.Release `json:"release"`
 	Seed    uint64          `json:"seed"`
 	Ending  Ending          `json:"ending"`
+	// State is set for a deploy of the harmless step.
+	State State `json:"state,omitempty"`
 	// Verdict is what Sluice said, if the release did not pass.
 	Verdict  string `json:"verdict,omitempty"`
 	Unproven bool   `json:"unproven,omitempty"`

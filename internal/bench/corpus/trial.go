@@ -40,6 +40,9 @@ type Setup struct {
 	// Warmup is how long traffic runs before the deploy, and Patience bounds each rollout.
 	Warmup   time.Duration `json:"warmup"`
 	Patience time.Duration `json:"patience"`
+	// After the last call of a rare route come RareDeploys harmless deploys, and then a restart of the cluster if RareRestart is set.
+	RareDeploys int  `json:"rareDeploys"`
+	RareRestart bool `json:"rareRestart"`
 	// Settings is YAML that is merged into the fleet file.
 	Settings string `json:"settings,omitempty"`
 
@@ -57,6 +60,9 @@ type Trial struct {
 	Dir string
 	// Undo has even a healthy release that passes rolled back.
 	Undo bool
+	// State, if set, makes it the last of a fleet's harmless deploys, and Earlier counts those before it.
+	State   State
+	Earlier int
 }
 
 type trial struct {
@@ -143,7 +149,7 @@ func (t *trial) run(ctx context.Context, o *Outcome, undo bool) error {
 		stop := t.start(ctx, t.Rate, t.random.Uint64())
 		sleep(ctx, resumption)
 		asked := time.Now()
-		err := t.rollback(ctx)
+		err := rollback(ctx, t.cli, t.Patience)
 		o.Rollback = time.Since(asked)
 		if stop(); err != nil {
 			return err

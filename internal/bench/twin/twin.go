@@ -16,6 +16,16 @@ import (
 
 // Write makes out a folder that `sluice deploy` takes, given a checkout. Its bundle has a digest that no host has seen.
 func Write(source, out string, n rig.Notes) error {
+	migrations := []string{}
+	if n.Migration != "" {
+		migrations = strings.Split(n.Migration, "/* next */")
+	}
+	release, _ := json.Marshal(map[string]any{"version": n.Version, "fault": n.Fault, "migrations": migrations, "build": rand.Text()}) // These types cannot fail.
+	return Copy(source, "notes", out, "src/release.json", release)
+}
+
+// Copy makes out such a folder from any of typescript/apps that needs only Hono, with one file replaced.
+func Copy(source, app, out, file string, content []byte) error {
 	hono, err := filepath.Abs(filepath.Join(source, "typescript/node_modules/hono"))
 	if err == nil {
 		_, err = os.Stat(hono)
@@ -23,16 +33,11 @@ func Write(source, out string, n rig.Notes) error {
 	if err != nil {
 		return fmt.Errorf("the app in TypeScript needs a checkout of Sluice, and `npm ci` in its folder typescript: %w", err)
 	}
-	migrations := []string{}
-	if n.Migration != "" {
-		migrations = strings.Split(n.Migration, "/* next */")
-	}
-	release, _ := json.Marshal(map[string]any{"version": n.Version, "fault": n.Fault, "migrations": migrations, "build": rand.Text()}) // These types cannot fail.
 	return errors.Join(
 		os.RemoveAll(out),
-		os.CopyFS(out, os.DirFS(filepath.Join(source, "typescript/apps/notes"))),
-		os.WriteFile(filepath.Join(out, "src/release.json"), release, 0o644),
-		os.WriteFile(filepath.Join(out, "package.json"), []byte(`{"name": "notes"}`), 0o644),
+		os.CopyFS(out, os.DirFS(filepath.Join(source, "typescript/apps", app))),
+		os.WriteFile(filepath.Join(out, file), content, 0o644),
+		os.WriteFile(filepath.Join(out, "package.json"), fmt.Appendf(nil, `{"name": %q}`, app), 0o644),
 		bundler.Install(out),
 		os.Symlink(hono, filepath.Join(out, "node_modules/hono")),
 	)

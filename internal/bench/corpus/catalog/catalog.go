@@ -41,6 +41,8 @@ type Release struct {
 	About string `json:"about"`
 	// Set groups releases that are reported together.
 	Set string `json:"set"`
+	// Rare means that it shows only on a route that was last called long before the deploy.
+	Rare bool `json:"rare,omitempty"`
 
 	// From is the release that the fleet runs beforehand. The default is Base.
 	From string `json:"from,omitempty"`

@@ -2,40 +2,54 @@ package comparison
 
 import (
 	"cmp"
+	"strings"
 
 	"sluice.dev/sluice/internal/node/request"
+	"sluice.dev/sluice/internal/protocol/evidence"
 )
 
-// A cache whose key lacks the cell answers its first request rightly, so one trial of each shape need not show it.
-// So once in each set, a route's read is followed at once by its partner: another cell's read of the same route.
+// A cache whose key lacks the cell answers its first event rightly, so one trial of each shape need not show it.
+// So once in each set, a route's sample is followed at once by its partner: another cell's sample of the same route.
 
-// paired, with a route's name after it, is the ledger's account which says that a read of the route has had a partner.
+// paired, with a route's name after it, is the ledger's account which says that a sample of the route has had a partner.
 const paired = "(paired) "
 
-// isServedRead reports whether the sample is a client's request that was served, and wrote nothing.
-func (s *sample) isServedRead() bool {
-	return request.IsClients(s.trial.Request) && s.served.Works() && !s.wrote
+// wasServed reports whether the sample's event was real, and neither failed nor was refused.
+func (s *sample) wasServed() bool { return s.served != "" && s.served.Works() }
+
+func (s *sample) hasSmallCell() bool {
+	return s.image.Info.Bytes <= smallCellBytes && (s.stored == nil || s.stored.Bytes <= smallCellBytes)
 }
 
-// partnerOf returns nil if a sample can have none. It prefers the same URI, and then a shape that must be tried anyway.
+// target is what a request asks of its cell. It is empty for any other event, and for a stored one that has not been fetched.
+func (s *sample) target() string {
+	r := s.trial.Request
+	if !request.IsClients(r) {
+		return ""
+	}
+	_, rest := request.SplitURI(r)
+	return evidence.Below(strings.Count(r.Mount, "/"), rest)
+}
+
+// partnerOf returns nil if a sample can have none. It prefers the same target, which is likely to have the same key,
+// then an answer of another length, then a shape that must be tried anyway, and then a sample that need not be fetched.
 func (all *samples) partnerOf(s *sample, spent ledger, onlyWaiting bool) (best *sample) {
 	all.mu.Lock()
 	defer all.mu.Unlock()
 	r, most := all.routes[s.route], -1
-	if r == nil || !s.isServedRead() {
+	if r == nil || !s.wasServed() {
 		return nil
 	}
 	for _, so := range r.sorts {
 		for _, other := range so.slots {
-			if onlyWaiting && other.taken || !other.isServedRead() || other.trial.Cell == s.trial.Cell || other.image.Info.Bytes > smallCellBytes {
+			if onlyWaiting && other.taken || !other.wasServed() || other.cellHash() == s.cellHash() || !other.hasSmallCell() {
 				continue
 			}
-			merit := 0
-			if other.trial.Request.URI == s.trial.Request.URI {
-				merit += 2
-			}
-			if so.isDue(spent) {
-				merit++
+			merit, own := 0, other.stored == nil
+			for _, has := range []bool{own && other.target() == s.target(), own && other.answerBytes != s.answerBytes, so.isDue(spent), own} {
+				if merit *= 2; has {
+					merit++
+				}
 			}
 			if merit > most {
 				best, most = other.sample, merit

@@ -1,10 +1,14 @@
 package comparison_test
 
 import (
+	"fmt"
 	"net/http"
 	"slices"
+	"sync"
 	"testing"
 
+	"sluice.dev/sluice"
+	"sluice.dev/sluice/internal/base/bucket"
 	. "sluice.dev/sluice/internal/node/nodetest"
 	"sluice.dev/sluice/internal/protocol/control"
 )
@@ -19,6 +23,55 @@ func TestACacheWhoseKeyLacksTheCellShowsThoughItsRouteHasOneShape(t *testing.T) 
 				t.Errorf("it has found %q in %d samples, and doubts %v", spots(found), found.Findings["GET /"].Compared, found.Findings.Doubts())
 			}
 		})
+	}
+}
+
+// remembering answers with its cell's name, or with that of the first cell which had the same query. A POST writes that name too.
+func remembering(faulty bool) func() App {
+	return func() App {
+		var first sync.Map
+		return answering(func(r *http.Request) string {
+			var name any = sluice.Cell(r.Context())
+			if faulty {
+				name, _ = first.LoadOrStore(r.URL.RawQuery, name)
+			}
+			if r.Method == http.MethodPost {
+				Must(sluice.Tx(r.Context()).Exec(`INSERT INTO t VALUES (?)`, name))
+			}
+			return fmt.Sprintf(`{"name":%q}`, name)
+		})
+	}
+}
+
+func TestAPartnerIsFoundForAWriteAndAmongStoredSamplesAndHasTheSameTarget(t *testing.T) {
+	for name, c := range map[string]struct {
+		method   string
+		requests [][2]string
+		stored   bool
+	}{
+		"a write": {http.MethodPost, [][2]string{{"ada", "/"}, {"bob", "/"}}, false},
+		"stored":  {http.MethodGet, [][2]string{{"ada", "/"}, {"bob", "/"}}, true},
+		"by id":   {http.MethodGet, [][2]string{{"ada", "/?id=1"}, {"bob", "/?id=2"}, {"eve", "/?id=2"}}, false},
+	} {
+		for _, faulty := range []bool{false, true} {
+			t.Run(fmt.Sprint(name, ", ", faulty), func(t *testing.T) {
+				store := bucket.NewMemory()
+				th := storingIn(t, store, remembering(false)())
+				order := supervised(th, remembering(false), remembering(faulty))
+				for _, r := range c.requests {
+					th.Must(c.method, r[0], r[1], "")
+					Eventually(t, "the request is a sample", func() bool { return th.Old.Comparison.SampledCells()[r[0]] })
+					if c.stored {
+						order.Stored = append(order.Stored, storeAll(th, 1)...)
+						th = storingIn(t, store, remembering(false)())
+					}
+				}
+				found := await(th, order, ended)
+				if route := c.method + " /"; slices.Contains(spots(found), route+": body.name: value") != faulty || found.Findings[route].Compared != 2 {
+					t.Errorf("it has found %q in %d samples", spots(found), found.Findings[route].Compared)
+				}
+			})
+		}
 	}
 }
 

@@ -1,4 +1,4 @@
-// Package twin makes releases of typescript/apps/notes, which is the notes example in TypeScript.
+// Package twin makes releases of typescript/apps/notes, which is the notes example in TypeScript, and of the apps beside it.
 package twin
 
 import (
@@ -24,11 +24,11 @@ func Write(source, out string, n rig.Notes) error {
 	return Copy(source, "notes", out, "src/release.json", release)
 }
 
-// Copy makes out such a folder from any of typescript/apps that needs only Hono, with one file replaced.
+// Copy makes out such a folder from any of typescript/apps that needs only Hono and Zod, with one file replaced.
 func Copy(source, app, out, file string, content []byte) error {
-	hono, err := filepath.Abs(filepath.Join(source, "typescript/node_modules/hono"))
+	modules, err := filepath.Abs(filepath.Join(source, "typescript/node_modules"))
 	if err == nil {
-		_, err = os.Stat(hono)
+		_, err = os.Stat(filepath.Join(modules, "hono"))
 	}
 	if err != nil {
 		return fmt.Errorf("the app in TypeScript needs a checkout of Sluice, and `npm ci` in its folder typescript: %w", err)
@@ -39,6 +39,7 @@ func Copy(source, app, out, file string, content []byte) error {
 		os.WriteFile(filepath.Join(out, file), content, 0o644),
 		os.WriteFile(filepath.Join(out, "package.json"), fmt.Appendf(nil, `{"name": %q}`, app), 0o644),
 		bundler.Install(out),
-		os.Symlink(hono, filepath.Join(out, "node_modules/hono")),
+		os.Symlink(filepath.Join(modules, "hono"), filepath.Join(out, "node_modules/hono")),
+		os.Symlink(filepath.Join(modules, "zod"), filepath.Join(out, "node_modules/zod")),
 	)
 }

@@ -9,14 +9,16 @@ import (
 	"sluice.dev/sluice/internal/bench/corpus"
 	"sluice.dev/sluice/internal/bench/corpus/catalog"
 	"sluice.dev/sluice/internal/bench/corpus/sets"
+	"sluice.dev/sluice/internal/bench/corpus/sets/clinic"
 	"sluice.dev/sluice/internal/bench/corpus/sets/develop"
 	"sluice.dev/sluice/internal/bench/corpus/sets/heldout"
+	"sluice.dev/sluice/internal/bench/corpus/sets/ledger"
 	"sluice.dev/sluice/internal/bench/rig"
 	"sluice.dev/sluice/internal/bench/twin"
 )
 
 // ownApps has the sets that are not the tracker's, by name. One is tried only if it is asked for.
-var ownApps = map[string]sets.Set{"develop": develop.Set, "heldout": heldout.Set}
+var ownApps = map[string]sets.Set{"develop": develop.Set, "heldout": heldout.Set, "ledger": ledger.Set, "clinic": clinic.Set}
 
 // releasesOfOwnApps returns those of the sets that were asked for.
 func (w Releases) releasesOfOwnApps() (all []catalog.Release) {

@@ -78,3 +78,29 @@ Two rules replace the chance. A mutant of each fails a test in `pairs_test.go`.
 With both rules the test passed 8 of 8 runs, made in the same way. 37 samples differed, and none was dropped. The rules were not counted apart there.
 
 It is still left to chance if the holder that runs the route has samples of only one cell, if both cells have the same answer, or if the route writes. A second trial that is cut off is not reported, unless its shape was due.
+
+## Partners for writes and stored samples (GATE38)
+
+A second reader (a model) found that the preference for a partner with the same URI never applied, since a URI names its cell. So a cache by id showed only if the first partner happened to have that id.
+And a stored sample was no partner, so a route that was last called before a restart had none.
+
+**Any event that was served now gets a partner, which may be a stored sample.** It is chosen by the path and query below the cell, then by an answer of another length. That is at most one more trial for each route in each set.
+`TestAPartnerIsFoundForAWriteAndAmongStoredSamplesAndHasTheSameTarget` fails in each of its three cases without that. A holder that has only one cell's sample of the route still leaves it to chance.
+
+## Both older sets, with fewer trials
+
+Each ran once with `--cells 200 --rate 200 --parallel 4`, at a load of 60 to 280 on 32 cores. `develop` ran before the change above, and `heldout` after it. A first run of `heldout` filled the disk after five releases, and does not count.
+
+| set | bad releases stopped | harmless ones passed | changes on purpose |
+| --- | --- | --- | --- |
+| `develop` | 24 of 25, all before any user met them | 11 of 11 | 3 held, and the rewording passed |
+| `heldout` | 21 of 25, and 19 before any user met them | 11 of 11 | 3 held, and `prefix-search` passed |
+
+| passed | why |
+| --- | --- |
+| `body-unclosed` | It leaks a connection after a service's refusal, and a sealed call gets no answer. |
+| `setting-unsaved` | Its write follows a call to a service. [The earlier guess](comparison.md), that no sample had the setting, was wrong: no sample can show it. |
+| `full-scan`, `cache-grows` | They passed 0.4.0 too, and were not looked into again. |
+| `private-search` | 0.4.0 stopped it. In four more runs it was held three times, by 1 of 12, 2 of 8 and 4 of 9 samples. At one search in five, ten samples miss it once in nine runs. |
+
+The last is `strict-postcode`'s case again, as `prefix-search` may be: a fault that depends on the data, and not on the shape, needs more samples than a busy host has time for. No small rule mends that.

@@ -37,6 +37,9 @@ An older sample may only have a token that has expired, and the next call mends 
 A second reader (a model) agreed for sessions, and not for tokens. The proof shows that no rule is right for every app. But "no call of the route ever will" fails for a token that lasts under 30 s: such a sample repeats if the clock is set back.
 That can be done, as it is in Node.js, and a prototype did it for Go. It is costly and not impossible, so that half of GATE35 is a known issue again. The two proofs below hold.
 
+Two smaller rules were weighed later, and neither was built. To hold each such write as untested would hold every release of an app with sessions in memory, [as it once did](bug-ordinary-logins-hold-releases.md), and no call would end the wait.
+To read the expiry of a JSON Web Token would tell only that format from a session, so the issue would stay.
+
 **A crash that takes time.** For any length of rehearsal, some program exits a second later, and does until then just what a sound one does. The canary, the minute on trial and a rollback bound what that costs.
 For the same reason, a verdict can say only what a node was rehearsing as it died. A timer, or a goroutine of an earlier trial, leaves the same trace as that route would. A route is named as the cause only once a second node has died with it alone.
 

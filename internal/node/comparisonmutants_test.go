@@ -22,8 +22,8 @@ func TestAComparisonGoesWrongWithoutEachSafeguard(t *testing.T) {
 		{"a route's name has only the program's words", "c.Vocabulary.BeginsPath(word)", "true", "TestARouteThatIsNamedAfterItsPathHasNoWordOfAUsers"},
 		{"a process that had no time to fetch its keys is no difference", "all[1].Primed <", "false && 0 <", "TestAProcessThatStalledAsItFetchedItsKeysIsNoDifference"},
 		{"no other sample stands for one that has differed", "s.DifferedFrom == 0 &&", "", "TestANodesOwnSampleStandsForAStoredOneOfItsShapeOnlyOnItsOwnState"},
-		{"a read is followed by another cell's", "r.trio.compared &&", "false &&", "TestACacheWhoseKeyLacksTheCellShowsThoughItsRouteHasOneShape"},
-		{"fresh processes run another cell's read first", "t.round.service.samples.partnerOf(s, t.round.spent, false)", "latest", "TestFreshProcessesRunAnotherCellsReadThatTheHolderHasYetToRun"},
+		{"a sample is followed by another cell's", "r.trio.compared &&", "false &&", "TestACacheWhoseKeyLacksTheCellShowsThoughItsRouteHasOneShape"},
+		{"fresh processes run another cell's sample first", "t.round.service.samples.partnerOf(s, t.round.spent, false)", "latest", "TestFreshProcessesRunAnotherCellsReadThatTheHolderHasYetToRun"},
 		{"a sample on a later state covers no stored one", "&& !r.trio.sample.outdated", "", "TestANodesOwnSampleStandsForAStoredOneOfItsShapeOnlyOnItsOwnState"},
 	})
 }

@@ -78,6 +78,6 @@ func (t *trio) forerunner(s *sample) *sample {
 	if latest != nil && latest.served.Works() {
 		return latest
 	}
-	// Safeguard: fresh processes run another cell's read first.
+	// Safeguard: fresh processes run another cell's sample first.
 	return cmp.Or(t.round.service.samples.partnerOf(s, t.round.spent, false), latest)
 }

@@ -302,7 +302,7 @@ func (r *round) takeTurn(ctx context.Context) (err error) {
 			return err
 		}
 		var partner *sample
-		// Safeguard: a read is followed by another cell's.
+		// Safeguard: a sample is followed by another cell's.
 		if r.trio.compared && !isPartner {
 			partner = r.takePartner(r.trio.sample)
 		} else if r.trio.compared {

@@ -15,7 +15,6 @@ func TestAMoveBetweenFleetsFailsWithoutEachSafeguard(t *testing.T) {
 func TestARepairLosesLettersWithoutEachSafeguard(t *testing.T) {
 	failWithout(t, []removal{
 		{"a cell that awaits its repair takes no mail", "h.Repairs.holds(r.Cell)", "false", "TestACellThatIsOnlyPartlyDamagedTakesNoLetterBeforeItsRepair"},
-		{"a parcel from before a repair is refused", "s.holds.RefuseEarlier()", "", "TestAParcelFromBeforeARepairOvertakesNoLostLetter"},
 		{"a repair needs its hold on mail to have lasted", `token != ""`, "false", "TestLettersThatOnlyALostStateHadComeAgainOnceAndInOrder"},
 		{"a purged cell's letters do not come again", "max(since, purged)", "max(since, 0*purged)", "TestARangeThatHasLostEverythingGetsAllItsLettersAgainButAPurgedCells"},
 	})

@@ -46,9 +46,11 @@ type stage struct {
 	orders int
 	// share is the last order's part of the byte budget.
 	share int64
-	// lastRestore and progress are those of the fleet's record.
-	lastRestore int
-	progress    fleet.Progress
+	// lastRestore, requeues and progress are those of the fleet's record.
+	lastRestore, requeues int
+	progress              fleet.Progress
+	// queuedUnder has the count of requeues that the record had at each order to queue letters again.
+	queuedUnder []int
 	// releases follow the first three.
 	releases []fleet.Release
 	// moved says that the cell has been in a move between fleets, and knowsMoves that its holder is of protocol 7.
@@ -113,6 +115,10 @@ func (s *stage) node(name string) http.Handler {
 		})
 		return letters.ChangesAnswer{Done: len(o.Moves)}, err
 	})
+	rpc.Handle(mux, letters.AgainPath, func(context.Context, letters.AgainOrder) (string, error) {
+		s.locked(func() { s.queuedUnder = append(s.queuedUnder, s.requeues) })
+		return "", nil
+	})
 	rpc.Handle(mux, cellops.NameCellsPath, func(context.Context, cellops.NameCells) (cells []cellops.NamedCell, _ error) {
 		s.locked(func() {
 			if s.named {
@@ -128,7 +134,7 @@ func (s *stage) Record() (fleet.Fleet, uint64) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	releases := append([]fleet.Release{{Number: 1}, {Number: 2}, {Number: 3, RollbackTo: 1}}, s.releases...)
-	return fleet.Fleet{Name: "notes", LastRestore: s.lastRestore, Spec: fleet.DefaultSpec(), Releases: releases, Progress: s.progress}, 1
+	return fleet.Fleet{Name: "notes", LastRestore: s.lastRestore, Requeues: s.requeues, Spec: fleet.DefaultSpec(), Releases: releases, Progress: s.progress}, uint64(1 + s.requeues)
 }
 
 func (s *stage) Nodes() (nodes Nodes) {
@@ -151,7 +157,8 @@ func (s *stage) Call(ctx context.Context, n Node, _ time.Duration, do func(conte
 
 func (s *stage) Amend(_ context.Context, change func(fleet.Fleet) fleet.Fleet) error {
 	f, _ := s.Record()
-	s.locked(func() { s.lastRestore = change(f).LastRestore })
+	f = change(f)
+	s.locked(func() { s.lastRestore, s.requeues = f.LastRestore, f.Requeues })
 	return nil
 }
 

@@ -33,7 +33,6 @@ type Holds struct {
 func New(c clock.Clock) *Holds {
 	h := &Holds{clock: c}
 	h.Restores = newRestores(h.changing)
-	h.Repairs.changing = h.changing
 	return h
 }
 
@@ -42,10 +41,10 @@ func New(c clock.Clock) *Holds {
 // Nothing is needed to let it go on afterwards: its timers stay due, and one of them is for its mail.
 func (h *Holds) IsHeld(cell string) bool { return h.Restores.holds(cell) }
 
-// changing must be called on every node just before IsHeld changes for any cell of the fleet.
+// changing must be called on every node just before IsHeld changes for any cell of the fleet, and once a repair has had letters queued again.
 //
 // The node then refuses every parcel whose letters were read earlier, however late it comes. Such a parcel may have a letter whose sending
-// a restore has since undone, or one that would overtake those which a restore has queued again. Equal times do not say which came first, so they count as earlier.
+// a restore has since undone, or one that would overtake those which have been queued again. Equal times do not say which came first, so they count as earlier.
 func (h *Holds) changing() { h.changed.Store(new(h.clock.Now())) }
 
 // awaitHeld returns once no held cell can take a letter on this node, and all that they have taken is saved or never will be.

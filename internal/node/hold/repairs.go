@@ -11,8 +11,6 @@ import (
 type Repairs struct {
 	// byRange has a *repairHold for each keyspace.Range.
 	byRange sync.Map
-	// changing is that of Holds.
-	changing func()
 }
 
 type repairHold struct {
@@ -33,10 +31,6 @@ func (r *Repairs) HasLasted(span keyspace.Range, token string) bool {
 	h, found := r.byRange.Load(span)
 	return found && h.(*repairHold).token == token && h.(*repairHold).lasts()
 }
-
-// RefuseEarlier has the node refuse every parcel whose letters were read until now. It is for the moment when the senders have queued
-// the lost letters, and no cell is open yet. Such a parcel would overtake those letters, and the cell would then skip them as repeats.
-func (r *Repairs) RefuseEarlier() { r.changing() }
 
 // Release ends a range's hold, if it has one.
 func (r *Repairs) Release(span keyspace.Range) { r.byRange.Delete(span) }

@@ -22,12 +22,12 @@ import (
 	"sluice.dev/sluice/internal/protocol/cellops"
 	"sluice.dev/sluice/internal/protocol/control"
 	"sluice.dev/sluice/internal/protocol/damage"
+	"sluice.dev/sluice/internal/protocol/fleet"
 	"sluice.dev/sluice/internal/protocol/keyspace"
 	"sluice.dev/sluice/internal/protocol/lease"
 	"sluice.dev/sluice/internal/protocol/letters"
 	"sluice.dev/sluice/internal/protocol/link"
 	"sluice.dev/sluice/internal/protocol/purge"
-	"sluice.dev/sluice/internal/testkit"
 )
 
 // queueAgain does what the command does before it repairs a range, and returns the terms for that.
@@ -45,6 +45,7 @@ func queueAgain(w *World, span keyspace.Range) damage.Terms {
 			}
 		}
 	}
+	w.Announce(cellops.Notice{Requeues: int(w.IDs.Add(1))})
 	return damage.Terms{Objects: Must(w.Loss(ctx, span)).Objects, Hold: held.Token}
 }
 
@@ -234,8 +235,7 @@ func TestAParcelFromBeforeARepairOvertakesNoLostLetter(t *testing.T) {
 	}
 }
 
-func TestDATA64AParcelFromBeforeARepairReachesTheNextHolder(t *testing.T) {
-	var log string
+func TestAParcelFromBeforeARepairOvertakesNoneAtTheNextHolder(t *testing.T) {
 	InWorld(t, Mailer(nil), func(t *testing.T, w *World) {
 		send(w, "a", "b", 1)
 		restart(w, corruptCell(w, "b"))
@@ -243,12 +243,11 @@ func TestDATA64AParcelFromBeforeARepairReachesTheNextHolder(t *testing.T) {
 		ctx := t.Context()
 		Check(w.Handoff(ctx, control.HandoffOrder{Order: control.Order{Target: w.Kernel.Name}, Moves: []control.Move{{Ranges: EveryCell}}}))
 		w.Start(w.Release())
+		w.Announce(fleet.Restores{}.Notice(fleet.Fleet{Requeues: 1})) // It comes with the leader's first question.
 		Check(w.Acquire(ctx, control.AcquireOrder{Order: control.Order{Target: w.Kernel.Name}, Ranges: EveryCell}))
 		arrive()
-		time.Sleep(time.Minute)
-		log = string(w.Expect(w.Script("b", `SELECT group_concat(text, ' ') FROM log`), "200 a:").Body)
+		w.ExpectLog(time.Minute, "b", "a:1 a:2")
 	})
-	testkit.KnownIssue(t, log != "a:1 a:2.", "the cell has had %s", log)
 }
 
 func TestARepairKeepsAFence(t *testing.T) {

@@ -120,8 +120,6 @@ func (s *Server) Repair(ctx context.Context, span keyspace.Range, terms damage.T
 	case <-ctx.Done():
 		return damage.Loss{}, context.Cause(ctx)
 	}
-	// Safeguard: a parcel from before a repair is refused.
-	s.holds.RefuseEarlier()
 	ctx = engine.ForRepair(ctx)
 	begun, err := s.kernel.Engine.BeginRepair(ctx, span, terms.Objects)
 	if err != nil {

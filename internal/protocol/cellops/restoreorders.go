@@ -30,6 +30,9 @@ type Notice struct {
 	HoldsAll bool `json:"holdsAll,omitempty"`
 	// Load is the key of the backup's restore that is under way, if one is. No other may write cells.
 	Load string `json:"load,omitempty"`
+	// Requeues counts the times that a repair has had letters queued again. A node that hears a new count refuses
+	// every parcel that was read until then, since it would overtake those letters.
+	Requeues int `json:"requeues,omitempty"`
 	// FixedTimes, unless nil, replaces that of the node's launch.Config. The restore of a backup can change it.
 	FixedTimes *bool `json:"fixedTimes,omitempty"`
 }

@@ -88,6 +88,8 @@ type Fleet struct {
 	Loading *Load `json:"loading,omitempty"`
 	// Loads counts those that have begun.
 	Loads int `json:"loads,omitempty"`
+	// Requeues is as in cellops.Notice.
+	Requeues int `json:"requeues,omitempty"`
 	// Migration is the latest job that has migrated idle cells.
 	Migration *MigrationJob `json:"migration,omitempty"`
 	// Spent has the marks of the latest requests to earlier previews of this name. It stays in the record when there is no preview.

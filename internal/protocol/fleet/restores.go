@@ -370,7 +370,7 @@ func (all Restores) Expire(f Fleet, now time.Time) Restores {
 
 // Notice returns what nodes must know of the record, but for its Version.
 func (all Restores) Notice(f Fleet) cellops.Notice {
-	notice := cellops.Notice{Over: all.NextID(f) - 1, HoldsAll: f.Loading != nil, Load: f.LoadKey()}
+	notice := cellops.Notice{Over: all.NextID(f) - 1, HoldsAll: f.Loading != nil, Load: f.LoadKey(), Requeues: f.Requeues}
 	for _, r := range all.List {
 		if r.Running() && r.Phase != RestoreReleasing {
 			notice.Over = min(notice.Over, r.Number-1)

@@ -118,14 +118,15 @@ func (r *fleetRepair) run(ctx context.Context) error {
 func (r *fleetRepair) giveUp(ctx context.Context, id string, losses []damage.Loss, parts []backup.Part) error {
 	transfer := r.Transfer(r.result.Fleet, id).AsOf(r.backup.AsOf())
 	for tries := 1; len(losses) > 0; tries++ {
-		holds, err := r.queueLetters(ctx, id, losses)
+		holds, setbacks, err := r.queueLetters(ctx, id, losses)
 		if err != nil {
 			return fmt.Errorf("%d ranges have not been repaired, since their letters could not be queued again: %w", len(losses), err)
 		}
 		for ; len(losses) > 0; losses, parts, holds = losses[1:], parts[1:], holds[1:] {
 			loss := losses[0]
 			r.note("Giving up %s, of range %s.", strings.Join(loss.Objects, " and "), loss.Range)
-			done, err := transfer.Repair(ctx, loss.Range, loss.Objects, holds[0], func(w io.Writer) error { return parts[0].Stream(ctx, w) })
+			terms := damage.Terms{Objects: loss.Objects, Hold: holds[0], Setbacks: setbacks}
+			done, err := transfer.Repair(ctx, loss.Range, terms, func(w io.Writer) error { return parts[0].Stream(ctx, w) })
 			if refusalStatus(err) == damage.ErrHoldLost.Status && tries < mostHolds {
 				break
 			} else if err != nil {
@@ -139,13 +140,13 @@ func (r *fleetRepair) giveUp(ctx context.Context, id string, losses []damage.Los
 	return nil
 }
 
-// queueLetters returns the token of each loss's hold on mail.
-func (r *fleetRepair) queueLetters(ctx context.Context, id string, losses []damage.Loss) (holds []string, _ error) {
+// queueLetters returns the token of each loss's hold on mail, and its setback.
+func (r *fleetRepair) queueLetters(ctx context.Context, id string, losses []damage.Loss) (holds []string, _ letters.Setbacks, _ error) {
 	lost := admin.LostLetters{Ref: admin.Ref{Fleet: r.result.Fleet}, Pin: admin.Pin{ID: id}}
 	for _, loss := range losses {
 		held, err := admin.HoldMail.Call(ctx, r.Client, admin.RangeRef{Ref: lost.Ref, Pin: lost.Pin, Range: loss.Range})
 		if err != nil {
-			return nil, err
+			return nil, nil, err
 		}
 		holds, lost.Setbacks = append(holds, held.Token), append(lost.Setbacks, held.WithBackup(loss, r.backup.AsOf()))
 	}
@@ -153,7 +154,7 @@ func (r *fleetRepair) queueLetters(ctx context.Context, id string, losses []dama
 	defer func(usual time.Duration) { r.Patience = usual }(r.Patience)
 	r.Patience = admin.LongestSurvey
 	_, err := admin.QueueLettersAgain.Call(ctx, r.Client, lost)
-	return holds, err
+	return holds, lost.Setbacks, err
 }
 
 // listLetters names the mail that only the states which were given up had sent, and any that they had had and no sender could queue again.

@@ -15,6 +15,8 @@ func TestAMoveBetweenFleetsFailsWithoutEachSafeguard(t *testing.T) {
 func TestARepairLosesLettersWithoutEachSafeguard(t *testing.T) {
 	failWithout(t, []removal{
 		{"a cell that awaits its repair takes no mail", "h.Repairs.holds(r.Cell)", "false", "TestACellThatIsOnlyPartlyDamagedTakesNoLetterBeforeItsRepair"},
+		{"a repaired cell queues its lost letters again", "j.senders()", "nil", "TestASenderThatIsDamagedTooDeliversItsLettersAgain"},
+		{"a repaired cell sends its lost letters first", "c.mail.holds.Repairs.IsSilent(call.Cell)", "false", "TestASenderThatIsDamagedTooSendsNoLaterLetterFirst"},
 		{"a repair needs its hold on mail to have lasted", `token != ""`, "false", "TestLettersThatOnlyALostStateHadComeAgainOnceAndInOrder"},
 		{"a purged cell's letters do not come again", "max(since, purged)", "max(since, 0*purged)", "TestARangeThatHasLostEverythingGetsAllItsLettersAgainButAPurgedCells"},
 	})

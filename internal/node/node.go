@@ -147,7 +147,7 @@ func New(runtime app.Runtime, e engine.Engine, config launch.Config) (*Node, err
 
 	n.Restorer = restore.NewRestorer(k, n.Copier, overwriter, n.Holds, n.Purger)
 	n.Settler = settle.NewSettler(k, n.Mail, n.Holds, n.Purger, n.Restorer.Pace)
-	n.Repairs = repair.NewServer(k, n.Copier, overwriter, n.Holds)
+	n.Repairs = repair.NewServer(k, n.Copier, overwriter, n.Holds, n.Settler)
 	n.Backups = backup.NewServer(k, n.Copier, overwriter, n.Holds)
 	n.Bulk = bulk.NewServer(k, n.Copier, overwriter, n.Holds, n.Restorer.Pace)
 	n.Operator = operator.NewCommands(k, n.Copier, overwriter, n.Restorer)

@@ -74,10 +74,17 @@ type rangeRepair struct {
 func (r rangeRepair) detail() string { return "range " + r.Range.String() }
 
 // Repair gives up what a range has lost, and returns that. fill writes a backup's cells of the range as a stream of parcels, again if need be.
-func (t Transfer) Repair(ctx context.Context, span keyspace.Range, objects []string, hold string, fill func(io.Writer) error) (loss damage.Loss, _ error) {
+func (t Transfer) Repair(ctx context.Context, span keyspace.Range, terms damage.Terms, fill func(io.Writer) error) (loss damage.Loss, _ error) {
+	terms.AsOf = t.asOf
+	body := func(w io.Writer) error {
+		if err := terms.WriteSetbacks(w); err != nil {
+			return err
+		}
+		return fill(w)
+	}
 	var progress headway
 	err := t.client.do(ctx, func(ctx context.Context, addr string) error {
-		answer, err := t.upload(ctx, addr, repairRangePath, damage.Terms{Objects: objects, AsOf: t.asOf, Hold: hold}.Query(), span, &progress, fill)
+		answer, err := t.upload(ctx, addr, repairRangePath, terms.Query(), span, &progress, body)
 		if err != nil {
 			return err
 		}
@@ -110,9 +117,9 @@ func (s *server) mountRepair() {
 		span, terms := damage.ParseTerms(r.URL.Query())
 		return rangeRepair{RangeRef{Ref{r.URL.Query().Get("fleet")}, Pin{r.URL.Query().Get("id")}, span}, terms}
 	}
-	serveExchange(s, repairRangePath, acts(Admin, "fleet repair"), cellsPatience, parse, func(ctx context.Context, r rangeRepair, parcels io.Reader, w io.Writer) error {
+	serveExchange(s, repairRangePath, acts(Admin, "fleet repair"), cellsPatience, parse, func(ctx context.Context, r rangeRepair, body io.Reader, w io.Writer) error {
 		return s.atRange(ctx, r.Fleet, r.Pin, r.Range, func(ctx context.Context, n cellops.Node) error {
-			answer, err := damage.Repair(ctx, n, r.Range, r.terms, parcels)
+			answer, err := damage.Repair(ctx, n, r.Range, r.terms, body)
 			if err != nil {
 				return err
 			}

@@ -3,6 +3,7 @@ package hold
 import (
 	"crypto/rand"
 	"sync"
+	"sync/atomic"
 
 	"sluice.dev/sluice/internal/protocol/keyspace"
 )
@@ -11,6 +12,8 @@ import (
 type Repairs struct {
 	// byRange has a *repairHold for each keyspace.Range.
 	byRange sync.Map
+	// silent has the cells of the repair that is under way.
+	silent atomic.Pointer[map[string]bool]
 }
 
 type repairHold struct {
@@ -30,6 +33,21 @@ func (r *Repairs) Hold(span keyspace.Range, cells map[string]bool, lasts func() 
 func (r *Repairs) HasLasted(span keyspace.Range, token string) bool {
 	h, found := r.byRange.Load(span)
 	return found && h.(*repairHold).token == token && h.(*repairHold).lasts()
+}
+
+// Silence has some cells send no mail until the result is called. It is for one repair at a time.
+func (r *Repairs) Silence(cells map[string]bool) (end func()) {
+	r.silent.Store(&cells)
+	return func() { r.silent.Store(nil) }
+}
+
+// IsSilent reports whether a cell must send no mail, since lost letters may have to go first.
+func (r *Repairs) IsSilent(cell string) bool {
+	if r.holds(cell) { // This comes first, since the hold ends after the silence has begun.
+		return true
+	}
+	cells := r.silent.Load()
+	return cells != nil && (*cells)[cell]
 }
 
 // Release ends a range's hold, if it has one.

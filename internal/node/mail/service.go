@@ -196,6 +196,10 @@ func (c *carrier) dispatch(call *kernel.Call, landed []*flight, flying map[strin
 	if c.mail.holds.IsHeld(call.Cell) {
 		return nil, nil
 	}
+	// Safeguard: a repaired cell sends its lost letters first.
+	if c.mail.holds.Repairs.IsSilent(call.Cell) {
+		return nil, nil
+	}
 	timer, err := timerdb.Of(call.DB).Find(Timer)
 	if err != nil {
 		return nil, err

@@ -46,7 +46,7 @@ func queueAgain(w *World, span keyspace.Range) damage.Terms {
 		}
 	}
 	w.Announce(cellops.Notice{Requeues: int(w.IDs.Add(1))})
-	return damage.Terms{Objects: Must(w.Loss(ctx, span)).Objects, Hold: held.Token}
+	return damage.Terms{Objects: Must(w.Loss(ctx, span)).Objects, Hold: held.Token, Setbacks: letters.Setbacks{held.Setback}}
 }
 
 func repairWith(w *World, span keyspace.Range, terms damage.Terms) error {

@@ -19,11 +19,7 @@ func (s *Server) HoldMail(ctx context.Context, span keyspace.Range) (none damage
 	if err != nil {
 		return none, err
 	}
-	cells := map[string]bool{}
-	for _, c := range loss.Cells {
-		cells[c.Name] = true
-	}
-	tenure := context.Background()
+	cells, tenure := namesOf(loss), context.Background()
 	if needsHold(loss) {
 		job := kernel.Job[context.Context]{Blind: true, Run: func(c *kernel.Call) (context.Context, error) { return c.View.Tenure(), nil }}
 		if tenure, _, err = kernel.Commit(engine.ForRepair(ctx), s.kernel, sched.Background, loss.Cells[0].Name, job); err != nil {
@@ -35,6 +31,24 @@ func (s *Server) HoldMail(ctx context.Context, span keyspace.Range) (none damage
 	// The hold ends by itself if the damage is put back.
 	lasts := func() bool { return tenure.Err() == nil && slices.Contains(s.kernel.Engine.Damaged(), span) }
 	return damage.MailHold{Token: s.holds.Hold(span, cells, lasts), Setback: setbackOf(loss)}, nil
+}
+
+func namesOf(loss damage.Loss) map[string]bool {
+	cells := map[string]bool{}
+	for _, c := range loss.Cells {
+		cells[c.Name] = true
+	}
+	return cells
+}
+
+// senders returns the cells that have gone back to states of their own. One from a backup owes nothing, since no recipient goes back further than that backup.
+func (j *job) senders() (names []string) {
+	for _, c := range j.loss.Cells {
+		if !c.Left.IsZero() && !c.Purged && !j.fromBackup[c.Name] {
+			names = append(names, c.Name)
+		}
+	}
+	return names
 }
 
 // needsHold is false for a range that has lost its list of cells, which takes no letter on any node until it is repaired.

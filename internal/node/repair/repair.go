@@ -3,6 +3,7 @@
 // The engine says which cells have lost writes, and what is left of each. A repair overwrites each of them as the restore of a backup
 // would: with a backup's state, with its last whole one, or with nothing. So its feed hears of it, and its mail begins new runs.
 // Before that, [Server.HoldMail] lets their senders queue again the letters that only the lost states had had.
+// A sender that is overwritten itself does so afterwards, before it sends any other.
 package repair
 
 import (
@@ -28,11 +29,13 @@ import (
 	"sluice.dev/sluice/internal/node/kernel"
 	"sluice.dev/sluice/internal/node/overwrite"
 	"sluice.dev/sluice/internal/node/sched"
+	"sluice.dev/sluice/internal/node/settle"
 	"sluice.dev/sluice/internal/node/snapshot"
 	"sluice.dev/sluice/internal/protocol/cellmove"
 	"sluice.dev/sluice/internal/protocol/cellops"
 	"sluice.dev/sluice/internal/protocol/damage"
 	"sluice.dev/sluice/internal/protocol/keyspace"
+	"sluice.dev/sluice/internal/protocol/letters"
 	"sluice.dev/sluice/internal/protocol/purge"
 )
 
@@ -48,13 +51,14 @@ type Server struct {
 	copier     *snapshot.Copier
 	overwriter *overwrite.Writer
 	holds      *hold.Repairs
+	settler    *settle.Settler
 	// turn has a value while a repair runs. A second one could otherwise overwrite a cell that the first has opened again.
 	turn chan struct{}
 }
 
 // NewServer returns one that has no order.
-func NewServer(k *kernel.Live, copier *snapshot.Copier, overwriter *overwrite.Writer, holds *hold.Holds) *Server {
-	return &Server{k, copier, overwriter, &holds.Repairs, make(chan struct{}, 1)}
+func NewServer(k *kernel.Live, copier *snapshot.Copier, overwriter *overwrite.Writer, holds *hold.Holds, settler *settle.Settler) *Server {
+	return &Server{k, copier, overwriter, &holds.Repairs, settler, make(chan struct{}, 1)}
 }
 
 // Mount serves the orders of repairs.
@@ -70,7 +74,11 @@ func (s *Server) Mount(mux *http.ServeMux) {
 	})
 	command.MountStream(mux, damage.RepairPath, func(w http.ResponseWriter, r *http.Request) error {
 		span, terms := damage.ParseTerms(r.URL.Query())
-		loss, err := s.Repair(r.Context(), span, terms, r.Body)
+		parcels, err := terms.ReadSetbacks(r.Body)
+		if err != nil {
+			return forOperator(err)
+		}
+		loss, err := s.Repair(r.Context(), span, terms, parcels)
 		if err != nil {
 			return forOperator(err)
 		}
@@ -132,6 +140,7 @@ func (s *Server) Repair(ctx context.Context, span keyspace.Range, terms damage.T
 	if j.loss, j.purges, err = s.withPurges(ctx, begun.Loss()); err != nil {
 		return damage.Loss{}, err
 	}
+	defer s.holds.Silence(namesOf(j.loss))()
 	err = cellops.ReadParcels(parcels, func(p cellops.Parcel, next func() (cellops.Chunk, error)) error {
 		return j.offer(ctx, p, next, terms.AsOf)
 	})
@@ -151,7 +160,22 @@ func (s *Server) Repair(ctx context.Context, span keyspace.Range, terms damage.T
 		return damage.Loss{}, err
 	}
 	s.holds.Release(span)
-	return j.outcome(), begun.Finish(ctx)
+	return j.outcome(), j.finish(ctx, terms.Setbacks)
+}
+
+// finish also has the overwritten cells queue the letters that they owe, most of which are in their past.
+// A range that has lost its list of cells opens only as its repair ends. Any other then gives up the past that lies behind its damage.
+func (j *job) finish(ctx context.Context, setbacks letters.Setbacks) error {
+	// Safeguard: a repaired cell queues its lost letters again.
+	queue := func(ctx context.Context) error { return j.settler.AgainFrom(ctx, j.loss.Range, j.senders(), setbacks) }
+	first, second := queue, j.Finish
+	if j.loss.Whole {
+		first, second = second, first
+	}
+	if err := first(ctx); err != nil {
+		return err
+	}
+	return second(ctx)
 }
 
 // wants reports whether a cell is better off with the state of a backup that began in some second.

@@ -11,6 +11,7 @@ import (
 	"sluice.dev/sluice/internal/node/kernel"
 	"sluice.dev/sluice/internal/node/restore"
 	"sluice.dev/sluice/internal/protocol/cellops"
+	"sluice.dev/sluice/internal/protocol/keyspace"
 	"sluice.dev/sluice/internal/protocol/letters"
 	"sluice.dev/sluice/internal/protocol/purge"
 )
@@ -24,13 +25,26 @@ func (st *Settler) Again(ctx context.Context, o letters.AgainOrder) (next string
 	return inRound(ctx, st, letters.Scope{Range: o.Range, Preview: true}, func(p *round) (string, error) {
 		p.Preview, p.forRepair = false, true
 		return p.eachInPage(ctx, o.After, func() bool { return false }, func(ctx context.Context, name string) error {
-			s := &sender{round: p, cell: name, proof: kernel.Proved{}}
-			if err := restore.UnlessUnreadable(s.sendAgain(ctx, o.Setbacks)); err != nil {
-				return err
-			}
-			return kernel.Prove(ctx, s.proof)
+			return p.again(ctx, name, o.Setbacks)
 		})
 	})
+}
+
+// AgainFrom is Again for some cells of a range that has just been repaired. Damage hid their letters until now.
+func (st *Settler) AgainFrom(ctx context.Context, span keyspace.Range, senders []string, setbacks letters.Setbacks) error {
+	if !st.kernel.App.Has(app.OnMail) || len(senders) == 0 || len(setbacks) == 0 {
+		return nil
+	}
+	p := &round{settler: st, Scope: letters.Scope{Range: span}, forRepair: true}
+	return eachCell(ctx, senders, cellops.IDOf, func(ctx context.Context, _ int, one []string) error { return p.again(ctx, one[0], setbacks) })
+}
+
+func (p *round) again(ctx context.Context, name string, setbacks letters.Setbacks) error {
+	s := &sender{round: p, cell: name, proof: kernel.Proved{}}
+	if err := restore.UnlessUnreadable(s.sendAgain(ctx, setbacks)); err != nil {
+		return err
+	}
+	return kernel.Prove(ctx, s.proof)
 }
 
 func (s *sender) sendAgain(ctx context.Context, setbacks letters.Setbacks) error {

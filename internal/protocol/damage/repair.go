@@ -1,7 +1,9 @@
 package damage
 
 import (
+	"bufio"
 	"context"
+	"encoding/json"
 	"io"
 	"net/url"
 	"slices"
@@ -12,6 +14,7 @@ import (
 	"sluice.dev/sluice/internal/base/rpc"
 	"sluice.dev/sluice/internal/protocol/cellops"
 	"sluice.dev/sluice/internal/protocol/keyspace"
+	"sluice.dev/sluice/internal/protocol/letters"
 )
 
 // The paths that a node serves.
@@ -65,9 +68,24 @@ type Terms struct {
 	AsOf int64
 	// Hold, unless empty, is the token of a MailHold that must still be in force.
 	Hold string
+	// Setbacks has those of all ranges that are being repaired. They are too long for a URL, so they begin the order's body.
+	Setbacks letters.Setbacks
 }
 
-// Query puts the terms in a URL.
+// WriteSetbacks begins an order's body.
+func (t Terms) WriteSetbacks(w io.Writer) error { return json.NewEncoder(w).Encode(t.Setbacks) }
+
+// ReadSetbacks undoes that, and returns the rest of the body.
+func (t *Terms) ReadSetbacks(body io.Reader) (io.Reader, error) {
+	rest := bufio.NewReader(body)
+	line, err := rest.ReadBytes('\n')
+	if err != nil {
+		return nil, err
+	}
+	return rest, json.Unmarshal(line, &t.Setbacks)
+}
+
+// Query puts the other terms in a URL.
 func (t Terms) Query() url.Values {
 	return url.Values{"object": t.Objects, "asOf": {strconv.FormatInt(t.AsOf, 10)}, "hold": {t.Hold}}
 }
@@ -76,7 +94,7 @@ func (t Terms) Query() url.Values {
 func ParseTerms(query url.Values) (keyspace.Range, Terms) {
 	span, _ := strconv.ParseUint(query.Get("range"), 10, 64) // Zero is no range.
 	asOf, _ := strconv.ParseInt(query.Get("asOf"), 10, 64)
-	return keyspace.Range(span), Terms{query["object"], asOf, query.Get("hold")}
+	return keyspace.Range(span), Terms{Objects: query["object"], AsOf: asOf, Hold: query.Get("hold")}
 }
 
 // Ranges lists the damaged ones that a node holds.
@@ -89,9 +107,9 @@ func LossOf(ctx context.Context, n cellops.Node, span keyspace.Range) (Loss, err
 	return rpc.Call[Loss](ctx, n.Client, n.Addr, LossPath, span)
 }
 
-// Repair gives up what a range has lost. Parcels has a backup's cells of the range, or none. The answer is the Loss, as JSON.
-func Repair(ctx context.Context, n cellops.Node, span keyspace.Range, terms Terms, parcels io.Reader) (io.ReadCloser, error) {
+// Repair gives up what a range has lost. The body has the setbacks, and then a backup's cells of the range, or none. The answer is the Loss, as JSON.
+func Repair(ctx context.Context, n cellops.Node, span keyspace.Range, terms Terms, body io.Reader) (io.ReadCloser, error) {
 	query := terms.Query()
 	query.Set("range", strconv.FormatUint(uint64(span), 10))
-	return n.Client.Stream(ctx, n.Addr, RepairPath+"?"+query.Encode(), parcels)
+	return n.Client.Stream(ctx, n.Addr, RepairPath+"?"+query.Encode(), body)
 }

@@ -222,7 +222,7 @@ func (j *job) keepWhatIsLeft(ctx context.Context, cell string) error {
 		_, err = io.Copy(io.NewOffsetWriter(file, 0), io.NewSectionReader(j.kernel.Engine.Open(ctx, left), 0, left.Info.Bytes))
 	}
 	if err == nil {
-		p.Bytes, err = cellfile.Shed(ctx, j.kernel.Pool, file, left.Info.Bytes)
+		p.Bytes, err = cellfile.ShedForRepair(ctx, j.kernel.Pool, file, left.Info.Bytes)
 	}
 	if celldb.IsCorrupt(err) { // No store has done that, and `cell delete` ends it.
 		return nil

@@ -98,7 +98,8 @@ func TestASenderThatIsDamagedTooDeliversItsLettersAgain(t *testing.T) {
 				restartHalves(w, 0)
 				send(w, p.from, p.to, 2)
 				time.Sleep(Archived)
-				send(w, p.from, p.to, 3)
+				w.Expect(w.Mailing(p.from, p.to+" 3"), "200") // It is still in the sender's file, and the last is only in its history.
+				time.Sleep(time.Second)
 				if c.whole {
 					p.damageBoth(losePack, losePack)
 				} else {
@@ -110,7 +111,7 @@ func TestASenderThatIsDamagedTooDeliversItsLettersAgain(t *testing.T) {
 					time.Sleep(time.Minute)
 				}
 				send(w, p.from, p.to, 4)
-				w.ExpectLog(0, p.to, p.from+":1 "+p.from+":2 "+p.from+":3 "+p.from+":4")
+				w.ExpectLog(Archived, p.to, p.from+":1 "+p.from+":2 "+p.from+":3 "+p.from+":4")
 			})
 		})
 	}

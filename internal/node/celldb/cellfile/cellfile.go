@@ -5,6 +5,7 @@ import (
 	"cmp"
 	"context"
 	"io"
+	"slices"
 	"math"
 
 	"sluice.dev/sluice/internal/node/celldb"
@@ -82,8 +83,16 @@ func Import(ctx context.Context, p *celldb.Pool, file celldb.Spool, size int64, 
 
 // Shed makes a copy of a cell's file fit for a backup, and returns its new size.
 func Shed(ctx context.Context, p *celldb.Pool, file celldb.Spool, size int64) (int64, error) {
-	return p.Shed(ctx, file, size, append([]string{answerdb.MarksTable, feeddb.Tables.Name}, maildb.TableNames...), func(s *celldb.Session) error { return maildb.OutboxOf(s).DropDelivered() })
+	return p.Shed(ctx, file, size, unshed, func(s *celldb.Session) error { return maildb.OutboxOf(s).DropDelivered() })
 }
+
+// ShedForRepair is Shed for a copy that goes back into its own cell. It keeps the delivered letters, which their recipients may have lost.
+func ShedForRepair(ctx context.Context, p *celldb.Pool, file celldb.Spool, size int64) (int64, error) {
+	return p.Shed(ctx, file, size, unshed, func(*celldb.Session) error { return nil })
+}
+
+// unshed has the tables that a backup keeps, and an export does not.
+var unshed = slices.Concat([]string{answerdb.MarksTable, feeddb.Tables.Name}, maildb.TableNames)
 
 // MailState sums up the mail of a cell's file. It reads only the header of one that has never had to do with mail.
 func MailState(ctx context.Context, p *celldb.Pool, file io.ReaderAt, size int64) (cellops.MailState, error) {

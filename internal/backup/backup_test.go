@@ -124,10 +124,10 @@ func (f *fakeFleet) Write(_ context.Context, span keyspace.Range, _ bool, fill f
 	})
 }
 
-func (f *fakeFleet) Migrations(context.Context) (migration.Ledger, error) {
+func (f *fakeFleet) Layout(context.Context) (admin.Layout, error) {
 	f.mu.Lock()
 	defer f.mu.Unlock()
-	return f.migrations, nil
+	return admin.Layout{Migrations: f.migrations}, nil
 }
 
 func (*fakeFleet) Receipts(context.Context) ([]byte, error) { return nil, nil }

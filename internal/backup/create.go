@@ -17,7 +17,6 @@ import (
 	"sluice.dev/sluice/internal/protocol/cellops"
 	"sluice.dev/sluice/internal/protocol/fleet"
 	"sluice.dev/sluice/internal/protocol/keyspace"
-	"sluice.dev/sluice/internal/protocol/migration"
 )
 
 // A range with a cell that could not be read is asked for so many times, in case its node was only busy.
@@ -31,7 +30,7 @@ type Source interface {
 	Read(ctx context.Context, q cellops.RangeQuery, see func(io.Reader) error) error
 	SurveyMail(ctx context.Context, ranges cellops.MailSurvey) (admin.MailSurveyed, error)
 	PauseMail(ctx context.Context, over bool) error
-	Migrations(ctx context.Context) (migration.Ledger, error)
+	Layout(ctx context.Context) (admin.Layout, error)
 	RestoreMark(ctx context.Context) (fleet.RestoreMark, error)
 	Receipts(ctx context.Context) ([]byte, error)
 }
@@ -101,10 +100,12 @@ func (a Archive) Create(ctx context.Context, name string, layout admin.Layout, f
 		return Created{}, err
 	}
 	c.addUp()
-	// A rollout may have migrated some cells before they were read.
-	if c.Migrations, err = f.Migrations(ctx); err != nil {
+	// A rollout may have migrated some cells before they were read, or given them runs.
+	after, err := f.Layout(ctx)
+	if err != nil {
 		return Created{}, err
 	}
+	c.Migrations, c.MayHaveRuns = after.Migrations, layout.MayCopyRuns || after.MayCopyRuns
 	return c.Created, a.save(ctx, c.Backup)
 }
 

@@ -23,7 +23,6 @@ import (
 	"sluice.dev/sluice/internal/protocol/cellops"
 	"sluice.dev/sluice/internal/protocol/fleet"
 	"sluice.dev/sluice/internal/protocol/keyspace"
-	"sluice.dev/sluice/internal/protocol/migration"
 	"sluice.dev/sluice/internal/testkit"
 )
 
@@ -189,7 +188,7 @@ func (f *mailFleet) PauseMail(_ context.Context, over bool) error {
 	return nil
 }
 
-func (*mailFleet) Migrations(context.Context) (migration.Ledger, error) { return nil, nil }
+func (*mailFleet) Layout(context.Context) (admin.Layout, error) { return admin.Layout{}, nil }
 
 func (*mailFleet) Receipts(context.Context) ([]byte, error) { return nil, nil }
 

@@ -13,7 +13,7 @@ import (
 	"sluice.dev/sluice/internal/bench/testcluster"
 )
 
-// A run waits for a signal. The last release's program cannot copy it, and must not seem to. A backup's copy is held, and goes on when it is resumed.
+// A run waits for a signal. The last release's program cannot copy or restore it, and must not seem to. A backup's copy is held, and goes on when it is resumed.
 func TestNoCopyOfACellLeavesItsRunsOut(t *testing.T) {
 	old, agent := appOfLastRelease(t, "runless"), testcluster.Program(t, "./test/faults/agent", "")
 	t.Parallel()
@@ -46,8 +46,17 @@ func TestNoCopyOfACellLeavesItsRunsOut(t *testing.T) {
 		}
 	}
 
+	// Nor may it take the run back, since it would not hold it. Other cells go back as ever.
+	post("agents", "/ada/")
+	post("agents", "/eve/")
+	const refusal = "would let repeat their steps"
+	wantRefusal(t, c, refusal, "cell", "restore", "agents", "ada", "--before-release", "3")
+	c.Run("cell", "restore", "agents", "eve", "--before-release", "3")
+
 	c.Run("deploy", "agents", agent, "--wait")
 	c.Run("backup", "create", "agents", backups)
+	c.Run("deploy", "drill", old, "--wait")
+	wantRefusal(t, c, refusal, "backup", "restore", "drill", backups)
 	c.Run("deploy", "drill", agent, "--wait")
 	c.Run("backup", "restore", "drill", backups)
 	post("drill", "/ada/nudge")

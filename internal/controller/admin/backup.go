@@ -47,6 +47,8 @@ type Layout struct {
 	At time.Time `json:"at,omitzero"`
 	// FixedTimes says that new cells store times in the fixed form.
 	FixedTimes bool `json:"fixedTimes,omitempty"`
+	// MayCopyRuns says that a copy of a cell which is made now may have runs.
+	MayCopyRuns bool `json:"mayCopyRuns,omitempty"`
 }
 
 // ForSweep is a sweep.Job's Layout, for a command whose visits go through the leader. That finds each range's present holder.
@@ -84,6 +86,7 @@ type Transfer struct {
 	asOf         int64
 	keepsEntries bool
 	resumed      bool
+	mayHaveRuns  bool
 }
 
 // Transfer returns one for the fleet that has this name and ID.
@@ -101,6 +104,12 @@ func (t Transfer) AsOf(began time.Time) Transfer {
 // KeepingEntries returns the transfer for cells in which entries of the feed wait.
 func (t Transfer) KeepingEntries() Transfer {
 	t.keepsEntries = true
+	return t
+}
+
+// WithRuns returns the transfer for cells that may have runs.
+func (t Transfer) WithRuns() Transfer {
+	t.mayHaveRuns = true
 	return t
 }
 
@@ -128,13 +137,13 @@ func (t Transfer) Read(ctx context.Context, q cellops.RangeQuery, see func(io.Re
 	}))
 }
 
-// Migrations returns those that the fleet's cells may have had by now.
-func (t Transfer) Migrations(ctx context.Context) (migration.Ledger, error) {
+// Layout returns the fleet's as it is by now.
+func (t Transfer) Layout(ctx context.Context) (Layout, error) {
 	layout, err := GetLayout.Call(ctx, t.client, t.ref)
 	if err == nil && layout.ID != t.pin.ID {
 		err = errors.New("the fleet has been deleted and made again")
 	}
-	return layout.Migrations, err
+	return layout, err
 }
 
 // RestoreMark returns the fleet's.
@@ -159,7 +168,7 @@ func (r *watchedReader) Read(p []byte) (int, error) {
 
 // Write sends cells of one range, as the stream of parcels that fill writes, again if need be. Each cell takes its file once.
 func (t Transfer) Write(ctx context.Context, span keyspace.Range, replace bool, fill func(io.Writer) error) error {
-	query := cellops.WriteTerms{Key: t.key, Replace: replace, OfLoad: t.ofLoad, AsOf: t.asOf, KeepsEntries: t.keepsEntries, Resumed: t.resumed}.Query()
+	query := cellops.WriteTerms{Key: t.key, Replace: replace, OfLoad: t.ofLoad, AsOf: t.asOf, KeepsEntries: t.keepsEntries, Resumed: t.resumed, MayHaveRuns: t.mayHaveRuns}.Query()
 	var progress headway
 	err := t.client.do(ctx, func(ctx context.Context, addr string) error {
 		answer, err := t.upload(ctx, addr, writeRangePath, query, span, &progress, fill)
@@ -239,6 +248,9 @@ func (s *server) mountBackup() {
 			return err
 		}
 		return s.atRange(ctx, r.Fleet, r.Pin, r.span, func(ctx context.Context, n cellops.Node) error {
+			if err := s.checkHoldsRuns(r.Fleet, r.terms.MayHaveRuns); err != nil {
+				return err
+			}
 			return n.WriteCells(ctx, r.terms, parcels)
 		})
 	})
@@ -283,6 +295,7 @@ func (s *server) layout(ctx context.Context, r Ref) (Layout, error) {
 	}
 	f, err := s.Controller.Fleet(r.Fleet)
 	layout := Layout{ID: f.ID, Created: f.Created, Migrations: f.Progress.Migrations, Holders: byNode, Damaged: damaged, At: s.now(), FixedTimes: f.HasFixedTimes()}
+	layout.MayCopyRuns = s.mayCopyRuns(r.Fleet)
 	if f.Loading != nil {
 		layout.Loading = f.Loading.Backup
 	}

@@ -137,17 +137,41 @@ The cell takes it, and then skips the earlier letters of that run as repeats. Th
 | The sender drops a parcel whose receipt is void | It may have left already. |
 | Every node refuses a parcel that is older than its hold on the range | Each move of a rollout would delay the letters on their way by a second. |
 | The leader waits after the queueing until every parcel's window has passed | It would cover every node, and keep damaged cells closed for 30 s more. Not built. |
-| **The repairing node refuses every parcel that was read before the repair began** | Chosen. It is a restore's rule, and costs the parcels on their way one more try. `TestAParcelFromBeforeARepairOvertakesNoLostLetter` has it. |
+| The repairing node refuses every parcel that was read before the repair began | Built first (22300fff). A parcel that outlasted both the repair and a move of the range, within its 30 s, still overtook (DATA64). |
+| **After the queueing, the leader raises a count in the notice of restores, and waits until every node has it** | Chosen. A node already refuses every parcel from before a notice that differs, and a new node hears one before it gets cells. So it needs no wait and no code in the node. |
 
-A restore tells every node, and a repair only its own. So a parcel that outlasts both the repair and a move of the range, within its 30 s, still overtakes (DATA64). The leader's wait would end that.
+It costs the parcels on their way one more try. A repair now needs the record of restores, and says so if that cannot be read. A program of 0.5.0 ignores the count, so one that is rolled back to within those 30 s may still take such a parcel.
+`TestAParcelFromBeforeARepairOvertakesNoneAtTheNextHolder` and `TestEveryNodeHearsOfLettersOnceTheyAreQueuedAgain` have it.
 
-It reads every cell twice, since the letters that are left are still named afterwards. Those are the ones of a sender that is deleted or damaged too, or whose history no longer has them.
-A damaged sender's letters could be found in its own last whole state. They would have to be queued in the very commit that overwrites it, with its recipient still closed, and that is what is left of K1.10.
+It reads every cell twice, since the letters that are left are still named afterwards. Those are the ones of a sender that is deleted, or whose history no longer has them.
 
-A second reader (a model) looked for a smaller fix, and built none. To repair senders first fails when two damaged cells write to each other. A second round of queueing, after the overwriting, needs the hold to last until then:
-otherwise a newer letter goes first, and the lost one is skipped as a repeat. But an overwritten cell is no longer listed, so an interruption would lose its setback. That takes a saved plan, as a restore has.
+### A sender that is damaged too
 
-That reader also compared `TestARepairDeliversLostLettersAgainAndNamesExtraOnes` with the test that it replaced. It has the same faults and commands, and asks for the letter itself where the old one asked for its name.
+We looked for a proof that such a letter's only copies are in the damaged data. There is none. The sender's last whole state is of one of three kinds:
+
+| that state | the letter |
+| --- | --- |
+| is from before the sending | is undone at both ends |
+| has it waiting | leaves again by itself |
+| has it as delivered | is in that state or in its past, which are sound. This was K1.10. |
+
+| option | why not |
+| --- | --- |
+| Repair senders first | Two damaged ranges may write to each other. |
+| A second round from the leader | The recipients' hold would have to last until then, or a newer letter goes first. |
+| Queue them in the commit that overwrites the sender | Most are in its past, which a range without an index cannot read until its repair has ended. |
+| **The sender's node queues them within the repair, and the sender sends nothing until then** | Chosen. Only the sender can break its own order, so its recipient may be open or closed. Each range's order carries the setbacks of all. |
+
+A sender that gets a backup's state owes nothing, since its recipients go back no further than that backup.
+
+**Two wrong guesses.** We first queued after the repair's last merge. That merge gives up the past behind a lost block, so no letter was found. Now only a range that has lost its index queues afterwards.
+Then every test in virtual time passed, and on real processes the letter was still missing. The repair shed the sender's file as for a backup, which drops the letters of the last minute, and the tests had always waited for longer.
+With that mended, a recipient whose pack was lost together with its sender's had its three letters once and in order, on real processes.
+
+**What is left of K1.10.** Nothing saves the setbacks. If the command is interrupted, or begins again because a range has moved, between a recipient's repair and the end of its sender's, the letter is only named.
+To save them would not be enough: the sender's silence is in memory too, and would have to be a mark in its cell. `TestK1_10ARepairIsInterruptedBeforeADamagedSender` shows it.
+
+A second reader (a model) compared `TestARepairDeliversLostLettersAgainAndNamesExtraOnes` with the test that it replaced. It has the same faults and commands, and asks for the letter itself where the old one asked for its name.
 `TestTheLettersThatARepairHasCostAreNamed` still checks that a missing letter is named.
 
 ## What was planned and not done

@@ -37,8 +37,20 @@ Keeping journals as rows of the timers' table would have mended that, but the ha
 
 So the controller refuses those copies. The record notes that a release with runs has been started. From then on, a node of 0.5.0 is first asked whether the cell, or any cell of the range, has the runs' table.
 Refusing by the note alone would end the backups of a fleet whose first release with runs never got past the gate. Asking without the note would have every backup under 0.5.0 open every cell.
-Naming the tables as an app's would have 0.5.0 copy them, but also into seeds, unscrubbed, and into imports, where nothing would hold them. A restore under 0.5.0 is not refused, since it is the way back
-from a bad release. Its runs are then not held, and repeat their later steps with the same keys once a newer release comes.
+Naming the tables as an app's would have 0.5.0 copy them, but also into seeds, unscrubbed, and into imports, where nothing would hold them.
+
+A restore under 0.5.0 was at first allowed, since it is the way back from a bad release. But it does not hold runs, which then repeated their later steps once a newer release came (RUN1).
+
+| option | why not |
+| --- | --- |
+| Refuse every restore under 0.5.0, by the note | It would close the way back from the first release with runs, whose earlier states have none. |
+| The next program sees that a restore happened | Only the cell's history says so, and that expires. Each leg would have to read it. |
+| **Refuse only a cell that would go back to a run which has not ended** | Chosen. The leader asks the node about that state just before each range's order, so a rollback in between changes nothing. The other cells are restored. |
+
+A backup's restore had the same fault, which the issue had not named: 0.5.0 puts the file in as it is. A backup now records whether it may have runs, and such a one is refused for a program of 0.5.0.
+It may if its fleet has the note and a newer node, at the backup's start or end. One that 0.5.0 has made has none, as above.
+
+On real processes with a program of 0.5.0, a fleet's restore took two cells back and refused the one with a run. After a deploy the same command took that one too, and its run was held.
 
 ## Finding the cells that have runs
 

@@ -5,8 +5,8 @@ import (
 	"cmp"
 	"context"
 	"io"
-	"slices"
 	"math"
+	"slices"
 
 	"sluice.dev/sluice/internal/node/celldb"
 	"sluice.dev/sluice/internal/node/celldb/answerdb"

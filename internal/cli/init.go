@@ -11,7 +11,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"sluice.dev/sluice"
-	"sluice.dev/sluice/internal/cli/bundler"
+	"sluice.dev/sluice/internal/bundler"
 	"sluice.dev/sluice/internal/cli/scaffold"
 	"sluice.dev/sluice/internal/protocol/fleet"
 )

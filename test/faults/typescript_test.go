@@ -11,7 +11,7 @@ import (
 	"sluice.dev/sluice/internal/bench/rig"
 	"sluice.dev/sluice/internal/bench/testcluster"
 	"sluice.dev/sluice/internal/bench/twin"
-	"sluice.dev/sluice/internal/cli/bundler"
+	"sluice.dev/sluice/internal/bundler"
 	"sluice.dev/sluice/internal/protocol/program"
 	"sluice.dev/sluice/internal/testkit"
 	"sluice.dev/sluice/internal/testkit/tsapp"

@@ -11,7 +11,7 @@ import (
 	"strings"
 
 	"sluice.dev/sluice/internal/bench/rig"
-	"sluice.dev/sluice/internal/cli/bundler"
+	"sluice.dev/sluice/internal/bundler"
 )
 
 // Write makes out a folder that `sluice deploy` takes, given a checkout. Its bundle has a digest that no host has seen.

@@ -3,7 +3,7 @@ package scaffold
 import (
 	"errors"
 
-	"sluice.dev/sluice/internal/cli/bundler"
+	"sluice.dev/sluice/internal/bundler"
 )
 
 // ArchiveFile is where an app in TypeScript keeps the npm package. Its package.json names that file, so it needs no registry for it.

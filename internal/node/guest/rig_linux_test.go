@@ -8,7 +8,7 @@ import (
 	"sync"
 	"testing"
 
-	"sluice.dev/sluice/internal/cli/bundler"
+	"sluice.dev/sluice/internal/bundler"
 	"sluice.dev/sluice/internal/node/app"
 	"sluice.dev/sluice/internal/node/guest"
 	. "sluice.dev/sluice/internal/node/nodetest"

@@ -12,7 +12,7 @@ import (
 	"testing"
 
 	"sluice.dev/sluice/internal/base/checkout"
-	"sluice.dev/sluice/internal/cli/bundler"
+	"sluice.dev/sluice/internal/bundler"
 	"sluice.dev/sluice/internal/testkit"
 )
 

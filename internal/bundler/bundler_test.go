@@ -11,7 +11,7 @@ import (
 	"testing"
 
 	"sluice.dev/sluice/internal/base/build"
-	"sluice.dev/sluice/internal/cli/bundler"
+	"sluice.dev/sluice/internal/bundler"
 	"sluice.dev/sluice/internal/testkit"
 	"sluice.dev/sluice/internal/testkit/tsapp"
 )
@@ -102,11 +102,11 @@ func TestThePackageHasSluicesVersion(t *testing.T) {
 func TestTheManualsExamplesHaveTheRightTypes(t *testing.T) {
 	testkit.Slow(t)
 	nodeJS, dir := tsapp.Versions(t)[0], tsapp.New(t, "hono", "drizzle-orm", "@types")
-	manual := string(testkit.Must(os.ReadFile("../../../docs/typescript.md")))
+	manual := string(testkit.Must(os.ReadFile("../../docs/typescript.md")))
 	for i, example := range regexp.MustCompile("(?s)```ts\n(.*?)```").FindAllStringSubmatch(manual, -1) {
 		tsapp.Write(dir, fmt.Sprintf("src/example%d.ts", i+1), example[1])
 	}
-	tsapp.Write(dir, "tsconfig.json", string(testkit.Must(os.ReadFile("../scaffold/template-typescript/tsconfig.json.txt"))))
+	tsapp.Write(dir, "tsconfig.json", string(testkit.Must(os.ReadFile("../cli/scaffold/template-typescript/tsconfig.json.txt"))))
 	if output, err := exec.Command(nodeJS.Path, filepath.Join(tsapp.Installed(t, "typescript"), "bin/tsc"), "-p", dir).CombinedOutput(); err != nil {
 		t.Errorf("%v: %s", err, output)
 	}

@@ -9,7 +9,7 @@ import (
 	"strings"
 	"testing"
 
-	"sluice.dev/sluice/internal/cli/bundler"
+	"sluice.dev/sluice/internal/bundler"
 	"sluice.dev/sluice/internal/protocol/bundle"
 	"sluice.dev/sluice/internal/testkit"
 	"sluice.dev/sluice/internal/testkit/tsapp"

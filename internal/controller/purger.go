@@ -11,6 +11,7 @@ import (
 	"sluice.dev/sluice/internal/controller/observe"
 	"sluice.dev/sluice/internal/controller/timing"
 	"sluice.dev/sluice/internal/protocol/fleet"
+	"sluice.dev/sluice/internal/protocol/purge"
 )
 
 // purger drives a fleet's erasure.Job under one leader: it tells the job what the runner knows, and carries out its orders.
@@ -21,13 +22,33 @@ type purger struct {
 	running, stirred bool
 	departed         time.Duration
 	shown            fleet.PurgeStatus
+	// awaited says that the record may tell of purges which the job has yet to find.
+	awaited bool
 
 	jobMu sync.Mutex
 	job   *erasure.Job
 }
 
 func newPurger(r *runner) *purger {
-	return &purger{runner: r, bell: clock.NewBell(), departed: r.term.now(), job: erasure.NewJob()}
+	return &purger{runner: r, bell: clock.NewBell(), departed: r.term.now(), awaited: true, job: erasure.NewJob()}
+}
+
+// NotePurge has a purge go on, and show in the status, even if the node that has filed its intent never reports again.
+func (c *Controller) NotePurge(ctx context.Context, name string, id purge.ID) error {
+	r, err := c.runner(name)
+	if err != nil {
+		return err
+	}
+	if _, done, err := purge.Progress(ctx, r.data, id); done || err != nil {
+		return err
+	}
+	err = r.amend(ctx, func(f fleet.Fleet) (fleet.Fleet, error) {
+		f.Purges.UnderWay = true
+		return f, nil
+	})
+	r.learn(func() { r.purger.stirred, r.purger.awaited = true, true })
+	r.purger.bell.Ring()
+	return err
 }
 
 // tendPurges starts the purger if there may be work for it. The caller has the lock.
@@ -49,6 +70,9 @@ func (r *runner) tendPurges() {
 // purgeStatus is nil if there is nothing to say. The caller has the lock.
 func (r *runner) purgeStatus() *fleet.PurgeStatus {
 	s := r.purger.shown
+	if s.Cells == 0 && r.purger.awaited && r.known.Record.Purges.UnderWay {
+		s = fleet.PurgeStatus{Cells: 1, Reason: "reading the list of purges, which may have more"}
+	}
 	s.Versioned = r.known.Record.Purges.Versioned
 	if s.Cells == 0 && !s.Versioned {
 		return nil
@@ -80,6 +104,7 @@ func (p *purger) run() {
 		r.note(func() {
 			idle = d.Idle && !p.stirred
 			p.shown, p.running = d.Status, !idle
+			p.awaited = p.awaited && !idle && d.Status.Cells == 0
 		})
 		if idle {
 			return

@@ -22,6 +22,7 @@ import (
 	"sluice.dev/sluice/internal/engine/nodelog"
 	"sluice.dev/sluice/internal/protocol/fleet"
 	"sluice.dev/sluice/internal/protocol/link"
+	"sluice.dev/sluice/internal/protocol/purge"
 	"sluice.dev/sluice/internal/testkit"
 	"sluice.dev/sluice/internal/testkit/markers"
 )
@@ -37,6 +38,29 @@ func importSecret(t *testing.T, l *testcluster.Lab, name string) (secret string)
 
 // outwaitImports returns once no import can be retried. Until then a purge keeps its cell's name, as after any write.
 func outwaitImports() { time.Sleep(link.IDLifetime) }
+
+// The node is killed before it can report the purge, and then the leader.
+func TestTheStatusShowsAPurgeThatNoNodeHasReported(t *testing.T) {
+	l := startLab(t, testcluster.LabOptions{Hosts: 2})
+	load := serve(t, l, settings(1, noWatch), 1)
+	load.stop()
+	cell := load.Name(0)
+	holder, _ := find(t, l, load.Read(l.Context(), 0).From.Node)
+	leader, _ := l.Leader()
+	wantShown := func(when string) {
+		t.Helper()
+		s := awaitStatus(t, l, func(fleet.Status) bool { return true })
+		_, done, err := purge.Progress(l.Context(), fleetData(l), purge.KeyedID("key", cell))
+		if l.Must(err); s.Purges == nil && !done {
+			t.Errorf("%s, the status has no purge", when)
+		}
+	}
+	l.Run("cell", "delete", notes, cell, "--purge", "--yes", "--key", "key")
+	l.Must(holder.Kill(l.Context()))
+	wantShown("once the node is killed")
+	leader.Crash()
+	wantShown("under the next leader")
+}
 
 // The lanes are made and ended by the real code, as when a fleet's relay is restarted 80 times. Each lost node leaves a seal.
 func TestAPurgeEndsAfterManyRelaysAndNodesHaveComeAndGone(t *testing.T) {

@@ -24,6 +24,7 @@ import (
 	"sluice.dev/sluice/internal/protocol/fleet"
 	"sluice.dev/sluice/internal/protocol/keyspace"
 	"sluice.dev/sluice/internal/protocol/lease"
+	"sluice.dev/sluice/internal/protocol/purge"
 )
 
 // world is two API servers whose controllers share their records, and act only when a test does it for them.
@@ -192,6 +193,8 @@ func (c fakeController) Leader() (cluster.Leader, bool) {
 }
 
 func (fakeController) Guide(string) (string, error) { return "", nil }
+
+func (fakeController) NotePurge(context.Context, string, purge.ID) error { return nil }
 
 func (c fakeController) Outdated(string) (bool, error) { return c.outdated.Load(), nil }
 

@@ -71,9 +71,15 @@ func (s *server) mountPurge() {
 			return p.PurgeRef, err
 		}
 		p.ID = cmp.Or(p.ID, f.ID)
-		return p.PurgeRef, s.overwriteAtHolder(ctx, CellRef{p.Ref, p.Pin, cellops.Target{Cell: p.Cell}}, func(ctx context.Context, n cellops.Node) error {
+		err = s.overwriteAtHolder(ctx, CellRef{p.Ref, p.Pin, cellops.Target{Cell: p.Cell}}, func(ctx context.Context, n cellops.Node) error {
 			return n.Purge(ctx, purge.Intent{ID: p.Purge, Cell: p.Cell})
 		})
+		if err != nil {
+			return p.PurgeRef, err
+		} else if err := s.Controller.NotePurge(ctx, p.Fleet, p.Purge); err != nil {
+			return p.PurgeRef, tryAgain(err.Error())
+		}
+		return p.PurgeRef, nil
 	})
 	serve(s, purgeProgress, looks(Viewer), s.purgeProgress)
 }

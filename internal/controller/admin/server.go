@@ -21,6 +21,7 @@ import (
 	"sluice.dev/sluice/internal/protocol/fleet"
 	"sluice.dev/sluice/internal/protocol/keyspace"
 	"sluice.dev/sluice/internal/protocol/lease"
+	"sluice.dev/sluice/internal/protocol/purge"
 )
 
 // Controller is what the API needs of a controller. Its methods fail with
@@ -61,6 +62,8 @@ type Controller interface {
 	Holders(ctx context.Context, name string, only ...keyspace.Range) (map[keyspace.Range]lease.Node, error)
 	// Outdated reports whether some of the holders run a program of an earlier version.
 	Outdated(name string) (bool, error)
+	// NotePurge tells of an intent that a node has stored.
+	NotePurge(ctx context.Context, name string, id purge.ID) error
 	// Guide returns the address of a node with the most of the migrations that cells may have, or none.
 	Guide(name string) (string, error)
 	// Rekey seals all that fleets keep under the cluster's earlier secrets anew.

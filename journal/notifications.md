@@ -18,6 +18,9 @@ The record now has them, if the fleet has receivers. Each gate is told once at a
 
 A new leader swaps the outbox once before it trusts what it has read. Without that, the old leader could still copy a notice there and drop it from the fleet's record, and the new one would see it in neither.
 
+An `end` came only once the old nodes were gone. If the next release was made before that, the history called the first one completed, and no message did. [An audit](audit-of-0.6.0.md) saw that once, after a host was killed.
+The swap that makes the next release now adds that `end`. Sending every `end` as the last cell arrives was the rival, but then `deploy --wait` and the message would mean different moments.
+
 ## What a message may have
 
 - No cell's name, and nothing that a cell has logged. A purge cannot reach a chat.

@@ -5,6 +5,7 @@
 package notify
 
 import (
+	"fmt"
 	"slices"
 	"time"
 
@@ -34,7 +35,7 @@ func Record(before, after fleet.Fleet, taken uint64, now time.Time) fleet.Fleet 
 	}
 	notices := after.Notices
 	notices.Fresh = slices.DeleteFunc(slices.Clone(notices.Fresh), func(n fleet.Notice) bool { return n.Seq <= taken })
-	for _, e := range observe.Narrate(before, after) {
+	for _, e := range append(overtakenEnd(before, after), observe.Narrate(before, after)...) {
 		release, _ := after.Release(e.Release)
 		kind := kinds[e.Kind]
 		if kind == fleet.NoticeStart && release.RollbackTo != 0 {
@@ -55,4 +56,14 @@ func Record(before, after fleet.Fleet, taken uint64, now time.Time) fleet.Fleet 
 	}
 	after.Notices = notices
 	return after
+}
+
+// overtakenEnd tells of a release that has reached every cell, if the next one comes before its old nodes are gone. Its rollout then never ends.
+func overtakenEnd(before, after fleet.Fleet) []fleet.Event {
+	release, was := before.Newest().Number, before.Progress
+	unended := was.Rollout.Release == release && was.Rollout.Ended.IsZero()
+	if after.Newest().Number <= release || !unended || !was.Reached(release) || was.Verdict(release) != "" {
+		return nil
+	}
+	return []fleet.Event{{Kind: "complete", Release: release, Message: fmt.Sprintf("release %d has rolled out, after %d steps", release, was.Rollout.Steps)}}
 }

@@ -2,6 +2,7 @@ package notify
 
 import (
 	"encoding/json"
+	"fmt"
 	"io"
 	"net/http"
 	"strings"
@@ -37,6 +38,32 @@ func TestANoticeNamesNoCellAndAPreviewHasNone(t *testing.T) {
 	}
 	if f.Parent = "parent"; deployed(f, "of a preview").Notices.Fresh != nil {
 		t.Error("a preview has notices")
+	}
+}
+
+func TestAReleaseThatReachedEveryCellHasOneEndThoughTheNextComesBeforeItsOldNodesAreGone(t *testing.T) {
+	for name, c := range map[string]struct {
+		happened []fleet.Happening
+		ended    time.Time
+		want     string
+	}{
+		"under way":           {want: "start 2;"},
+		"old nodes are left":  {happened: []fleet.Happening{fleet.Completed{}}, want: "end 1;start 2;"},
+		"its end was told of": {happened: []fleet.Happening{fleet.Completed{}}, ended: noon, want: "start 2;"},
+		"judged bad":          {happened: []fleet.Happening{fleet.Completed{}, fleet.Judged{Verdict: "errors"}}, want: "start 2;"},
+	} {
+		f := deployed(fleetWith("http://a"), "first")
+		f.Notices.Fresh, f.Progress.Rollout = nil, fleet.Rollout{Release: 1, Ended: c.ended}
+		for _, h := range c.happened {
+			f.Progress = f.Progress.After(1, h)
+		}
+		var got string
+		for _, n := range deployed(Record(f, f, 0, noon), "second").Notices.Fresh {
+			got += fmt.Sprintf("%s %d;", n.Kind, n.Release)
+		}
+		if got != c.want {
+			t.Errorf("%s: got %s, want %s", name, got, c.want)
+		}
 	}
 }
 

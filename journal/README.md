@@ -374,6 +374,7 @@ when it was written. [The manual](../README.md#documentation) describes the prod
 | [Checking that a fleet comes to rest](coming-to-rest.md) |  |
 | [The audit of 0.4.0](audit-of-0.4.0.md) | each promise, its check, and what was found |
 | [The audit's third pass](audit-of-0.4.0-again.md) | why the second failed, late retries on a slow store, and the last runs |
+| [The audit of 0.6.0](audit-of-0.6.0.md) | wills, runs, groups and moves under faults, and what was not checked |
 | [The last checks of 0.5.0](last-checks-of-0.5.0.md) | what ran, what it showed, and which tests fail on a starved machine |
 | [A first use of TypeScript and the comparison](first-use-of-typescript-and-the-comparison.md) |  |
 | [The old bugs' cases on 0.4.0](old-bugs-on-0.4.0.md) |  |

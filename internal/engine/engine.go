@@ -59,6 +59,10 @@ type Engine interface {
 	Age(cell string) (time.Duration, error)
 	// Gains rises whenever the node begins to serve a range, before any transaction on that. A split does not count.
 	Gains() uint64
+	// Arrivals rises whenever Due begins to cover a range. That may be well after its gain, since its indexes must be read first.
+	Arrivals() uint64
+	// ArrivalOf returns the value to which the cell's range has last raised Arrivals, or zero. It never waits.
+	ArrivalOf(cell string) uint64
 	// Doubt says that the machine's clocks may have stood still. Nothing that was saved or sent before now is then
 	// proof for a later transaction, or for Holds. It never waits.
 	Doubt()

@@ -43,9 +43,7 @@ type books struct {
 	resumedAt atomic.Uint64
 	// overdue says that a will has brought a tail that is old enough to be packed.
 	overdue atomic.Bool
-	// lateLoads counts the ranges that were loaded only after a failure.
-	lateLoads atomic.Uint64
-	large     largeCommits
+	large   largeCommits
 }
 
 func newBooks(l *life, t *table, journal *nodelog.Writer, library *library) *books {
@@ -126,9 +124,7 @@ func (b *books) loadIndexes(h *holding, packs []lease.Pack, inherited *legacy) e
 		h.reloadAt = b.clock.Now() + reloads.After(h.failedLoads)
 		return err
 	}
-	if h.failedLoads > 0 {
-		b.lateLoads.Add(1)
-	}
+	b.table.noteArrival(h)
 	h.layers, h.cells, h.timers, h.owingClose = layers, cells, map[*cell]struct{}{}, map[*cell]struct{}{}
 	for _, c := range cells {
 		h.count(c)

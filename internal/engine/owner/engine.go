@@ -237,7 +237,18 @@ func (e *Engine) HeldFor(cell string) time.Duration {
 }
 
 // Gains implements engine.Engine.
-func (e *Engine) Gains() uint64 { return e.table.gained() + e.books.lateLoads.Load() }
+func (e *Engine) Gains() uint64 { return e.table.gained() }
+
+// Arrivals implements engine.Engine.
+func (e *Engine) Arrivals() uint64 { return e.table.arrivals.Load() }
+
+// ArrivalOf implements engine.Engine.
+func (e *Engine) ArrivalOf(cell string) uint64 {
+	if h := e.table.find(keyspace.HashOf(cell)); h != nil {
+		return h.arrival.Load()
+	}
+	return 0
+}
 
 // OnSaved implements engine.Engine.
 func (e *Engine) OnSaved(note func(logNext uint64)) { e.books.journal.TestifyTo(note) }

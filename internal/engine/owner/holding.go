@@ -31,6 +31,8 @@ type holding struct {
 	busy atomic.Int64
 	// salvaged says that the range is loaded although its lease has a gap, and is closed to all but its repair.
 	salvaged atomic.Bool
+	// arrival is set by table.noteArrival.
+	arrival atomic.Uint64
 	// noted, unless nil, saves the note of the failover that brought the range.
 	noted *task
 

@@ -29,14 +29,14 @@ func TestARangeWakesByItselfOnceItsPackIsBack(t *testing.T) {
 		e := succeed(Start(ctx, Config{Node: lease.Node{Name: "next", Release: 1}, Store: first.Store, Disk: shelf.Dir(dirs[1]), Log: first.Log, Tuning: first.Tuning}))
 		succeed(0, e.Acquire(ctx, control.AcquireOrder{Order: control.Order{Target: "next"}, Ranges: all}))
 		time.Sleep(10 * time.Minute)
-		gains := e.Gains()
+		arrivals := e.Arrivals()
 		if due := e.Due(1); len(due) > 0 || reported(e).Damage == "" {
 			t.Errorf("without the pack, %v is due, and the damage is %q", due, reported(e).Damage)
 		}
 		succeed(first.Store.Bucket.Put(ctx, key, data, bucket.Condition{}))
 		time.Sleep(15 * time.Second)
-		if due := e.Due(1); !slices.Equal(due, []string{"a"}) || e.Gains() == gains {
-			t.Errorf("with the pack, %v is due, and the gains went from %d to %d", due, gains, e.Gains())
+		if due := e.Due(1); !slices.Equal(due, []string{"a"}) || e.Arrivals() == arrivals {
+			t.Errorf("with the pack, %v is due, and the arrivals went from %d to %d", due, arrivals, e.Arrivals())
 		}
 	})
 }

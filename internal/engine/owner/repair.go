@@ -212,7 +212,7 @@ func (r *repairer) reopen(h *holding) error {
 	defer h.mu.Unlock()
 	h.record, h.layers = current, slices.DeleteFunc(slices.Clone(h.layers), func(l pack.Layer) bool { return l.Pack.IsGap() })
 	if h.rest.until = r.clock.Now(); h.salvaged.Swap(false) {
-		r.books.lateLoads.Add(1)
+		r.books.table.noteArrival(h)
 	}
 	return nil
 }

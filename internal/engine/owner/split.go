@@ -69,6 +69,7 @@ func (s *splitter) inherit(h *holding, l lease.Record) *holding {
 	half := newHolding(s.life, l, h.giver)
 	half.origin, half.forgotten = h.origin, h.forgotten
 	half.salvaged.Store(h.salvaged.Load())
+	half.arrival.Store(h.arrival.Load())
 	half.stock = stock{partial: h.stock.partial, owed: slices.Clone(h.stock.owed)}
 	if h.cells == nil {
 		half.failedLoads = h.failedLoads

@@ -28,6 +28,8 @@ type table struct {
 	willBegun bool
 	// gains counts the ranges that have been installed.
 	gains uint64
+	// arrivals counts the calls of noteArrival.
+	arrivals atomic.Uint64
 	// leaving has the holdings that a mark has given away, until their leases have moved.
 	leaving map[*holding]bool
 	// passed has the revisions by which leases had left this node, or been split.
@@ -164,8 +166,13 @@ func (t *table) install(h *holding) (bool, error) {
 	}
 	t.hold(h)
 	t.gains++
+	t.noteArrival(h)
 	return true, nil
 }
+
+// noteArrival is called when h is installed, loaded or reopened, since any of those may be the last that Due waits for.
+// The caller has t.mu or h.mu, so a Due that follows the new count sees the change.
+func (t *table) noteArrival(h *holding) { h.arrival.Store(t.arrivals.Add(1)) }
 
 func (t *table) gained() uint64 {
 	t.mu.RLock()

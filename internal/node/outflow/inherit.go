@@ -11,7 +11,7 @@ import (
 // SetURL takes feed.url from an order of the leader's. If there is one, cells that have come to the node are searched for entries.
 func (s *Sender) SetURL(url string) {
 	s.Consumer.setURL(url)
-	if gains := s.kernel.Engine.Gains(); url != "" && s.gains.Swap(gains) != gains {
+	if gains := s.kernel.Engine.Arrivals(); url != "" && s.gains.Swap(gains) != gains {
 		s.gained.Ring()
 	}
 }

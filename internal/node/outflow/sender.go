@@ -38,7 +38,7 @@ type Sender struct {
 	backlog *backlog
 	// hung counts the cells whose POST has been slow to fail for the first time, since one was last taken. One says nothing of the consumer.
 	hung atomic.Int64
-	// gained rings when the engine's Gains have risen, and gains is their last value.
+	// gained rings when the engine's Arrivals have risen, and gains is their last value.
 	gained clock.Bell
 	gains  atomic.Uint64
 }

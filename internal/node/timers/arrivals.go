@@ -4,7 +4,6 @@ import (
 	"math"
 	"slices"
 	"sync"
-	"time"
 
 	"sluice.dev/sluice/internal/node/app"
 	"sluice.dev/sluice/internal/node/celldb/timerdb"
@@ -16,9 +15,8 @@ type Arrivals struct {
 	Loop *Loop
 
 	mu sync.Mutex
-	// gains is the engine's count at the last look, and looked its time.
-	gains  uint64
-	looked time.Duration
+	// greeted is the engine's count of arrivals at the last look.
+	greeted uint64
 }
 
 // Greet calls Table.Arrived in the background, in those of the cells that have come since its last call whose runs may need it.
@@ -27,12 +25,11 @@ func (a *Arrivals) Greet() {
 	l, k := a.Loop, a.Loop.kernel
 	a.mu.Lock()
 	defer a.mu.Unlock()
-	gains := k.Engine.Gains()
-	if gains == a.gains || !k.App.Has(app.OnRun) {
+	earlier, arrivals := a.greeted, k.Engine.Arrivals()
+	if arrivals == earlier || !k.App.Has(app.OnRun) {
 		return
 	}
-	since := a.looked
-	a.gains, a.looked = gains, k.Clock.Now()
+	a.greeted = arrivals
 	l.begun.Add(1)
 	go func() {
 		defer l.ended.Add(1)
@@ -41,7 +38,7 @@ func (a *Arrivals) Greet() {
 		// A node of 0.5.0 takes the time of timerdb.Runs as it is stored.
 		parked := without(k.Engine.Due(math.MaxInt64), k.Engine.Due(timerdb.Parked-1))
 		cells := slices.DeleteFunc(slices.Concat(urgent, without(soon, urgent), parked), func(cell string) bool {
-			return k.Engine.HeldFor(cell) > k.Clock.Now()-since+Tick
+			return k.Engine.ArrivalOf(cell) <= earlier
 		})
 		l.inCells(cells, func(c *kernel.Call) error {
 			c.RenewsWake = c.View.Info().Wake >= timerdb.Parked

@@ -18,7 +18,7 @@ func (l *Loop) WatchClock() {
 	var gains uint64
 	var behind time.Duration
 	for clock.Sleep(l.kernel.Context(), l.kernel.Clock, clock.Beat(l.kernel.Clock, lookAtClock)) == nil {
-		gainsNow, behindNow := l.kernel.Engine.Gains(), -l.kernel.Calendar.Offset()
+		gainsNow, behindNow := l.kernel.Engine.Arrivals(), -l.kernel.Calendar.Offset()
 		behind = min(behind, behindNow)
 		// Safeguard: a clock that is behind delays none of Sluice's own timers.
 		if behindNow > clock.Tolerance && (gainsNow != gains || behindNow > behind+clock.Tolerance) {

@@ -31,7 +31,7 @@ func (l *Loop) doze() time.Duration {
 
 // NoteRanges ends a doze if the node has gained a range since the last call.
 func (l *Loop) NoteRanges() {
-	if gains := l.kernel.Engine.Gains(); l.gains.Swap(gains) != gains {
+	if gains := l.kernel.Engine.Arrivals(); l.gains.Swap(gains) != gains {
 		l.kernel.Stats.Stir()
 	}
 }

@@ -30,7 +30,7 @@ type Run = goapp.Run
 // RunFunc is a function of [App.Runs].
 type RunFunc = func(ctx context.Context, run *Run, input []byte) error
 
-// StepError has the text of the error of a run's step or transaction.
+// StepError has the text of the error of a run's step or transaction. It is not a pointer, so test for it with errors.As(err, new(sluice.StepError)).
 type StepError = app.StepError
 
 // A run that passes one of these limits fails. Its input, and each result, signal and chunk, may have [MaxPayloadBytes].

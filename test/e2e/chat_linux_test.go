@@ -31,7 +31,12 @@ func TestStockChatsFollowRunsThroughDeploysAndAKill(t *testing.T) {
 		case "deploy":
 			release++
 			tsapp.Edit(t, app, "export default", fmt.Sprintf("console.log(%d);\nexport default", release))
-			c.Run("deploy", "chat", app, "--wait")
+			wait := c.Context()
+			if *chatFor > 0 { // The rollout rests at each step for a run's end, and so takes about all of testcluster.Patience.
+				wait = t.Context()
+			}
+			_, err := c.Rig.Run(wait, "deploy", "chat", app, "--wait")
+			c.Must(err)
 		case "kill":
 			holder := c.Do(testcluster.Request{Fleet: "chat", Method: http.MethodGet, Path: "/agent0/"}).Header.Get("Sluice-Node")
 			c.Must(nodeNamed(c, holder).Kill(c.Context()))

@@ -18,6 +18,22 @@ Each outside call of a run is noted with its key and a random result, whether or
 | beside | 12 moves, 11 of them cut short at different moments, then a fleet's restore at both ends, a hold, rollbacks and a purge | Every node and controller is killed, twice. |
 | purges | six fleets, each with one purge and its stored sample | The cell's node, the leader or both are killed as the command returns. |
 
+One more run had TLS, two store processes and autoscaling. Another had a store as slow as S3, little memory and the comparison.
+
+| in 20 records, besides `beside` and `purges` | |
+| --- | --- |
+| requests | 343,211 |
+| faults | 372 |
+| handovers that were struck once the heir had the tail | 54: 20 before the will, and 26 with loans |
+| steps of the controller; those that could be judged | 417; 248 |
+| runs; their steps' keys; outside calls | 1,647; 6,570; 6,765 |
+| calls that were repeated after a fault of the node; a restore; a move | 130; 48; 17 |
+| moves that ended; that were called off | 99; 35 |
+| restores; purges; answers of held cells | 52; 18; 1,684 |
+| errors that were planted in a record, and caught | 68 of 68 |
+
+Seven of the 18 purges prove less: the search did not find their bytes beforehand either.
+
 ## What was found
 
 No record had a lost write, a second writer, a stale or wrong answer, or a cell that went back to an older release.
@@ -35,11 +51,13 @@ No record had a lost write, a second writer, a stale or wrong answer, or a cell 
 - **Its first run on wills struck nothing, and passed.** It looked for records under the fleet's name, and the prefix is the fleet's id. A run with no fault now fails.
   The earlier checker had the same mistake in its fault of one prefix of the store, so only `meta/` had ever failed alone.
 - **One run never settled.** A controller lost its directory, and the store was killed a second later. The store then [waits for a person](who-vouches-for-a-store.md), as the manual says, and the script had none. That record could not be read back.
-  The script now runs `store accept`, but only if the store has its right data, and waits only for controllers whose directories the script has taken.
+  The script now runs `store accept`, but only if the store has its right data, and waits only for controllers whose directories the script has taken. The same seed then passed.
+- **One run failed because two supervisors exited.** They had been started on a store that the script had emptied, and refused it, as they should. The checker had allowed that only to controllers.
+  It now allows any role's exit with that message in that time, and the same record passes. A write that is acknowledged in that time had only been counted, and now fails the run. There was none.
 
 ## What was not checked
 
-- Previews, and so promise 5. Wrong or stopped clocks. Damaged objects, and `fleet repair`. TLS, TypeScript, and any real bucket.
+- Previews, and so promise 5. Wrong or stopped clocks. Damaged objects, and `fleet repair`. TypeScript, and any real bucket.
 - Programs or roles of 0.5.0 beside this version.
 - A move between two clusters: both fleets were in one. Mail, the feed and sockets in a move.
 - A run that diverges, is cancelled, times out or passes a limit. A second person, checks, `--from`, and a change of routes.

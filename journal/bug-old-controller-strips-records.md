@@ -15,6 +15,11 @@ The seat's own guard stays, so that an old standby does not delay a failover. It
 
 **Options.** A record that old programs cannot decode would have left the old leader in its seat, calling every fleet damaged, and would have hurt old supervisors. Another way to reset the clock would not have covered a corrupt seat.
 
+**It came back before 0.6.0 was released.** To shut out 0.5.0 as well, `epoch` was stored as one below the largest number, which 0.5.0 takes for a true epoch. Such a controller did step down, and the test ended there.
+But it campaigns again with the next epoch, so 3 s later it led with the largest one, for good. It rewrote the fleet's record and judged the live release bad, and the new standby never took over. In two more runs no controller led within 30 s.
+The tester's script, pointed at 0.5.0, showed that in 5 of 14 runs, since its new controller also started after 3 s. Only the largest number has no next. So `leaderEpoch` is now stored as the largest too, and the true epoch as `lastLeader`.
+Each version that shuts out the last needs one more field. The test now waits for three terms, and failed before the fix.
+
 **Left.** A cluster without any fleet has nothing to shut an old controller out.
 
 **Tests.** `TestAnEarlierControllerThatFindsNoLeaderChangesNoFleet` and `TestNoEarlierControllerLeadsAfterANewOne` run the released programs.

@@ -60,7 +60,8 @@ func TestAnEarlierControllerThatFindsNoLeaderChangesNoFleet(t *testing.T) {
 	before := stored()
 	released.Start()
 	testcluster.Await(s.Cluster, func() (string, error) { return released.Log(), nil }, func(said string) bool {
-		return strings.Contains(said, "no longer leading") || stored() != before
+		// Each of its later terms begins from the epoch that ended the last one.
+		return strings.Count(said, "no longer leading") >= 3 || stored() != before
 	})
 	if after := stored(); after != before {
 		t.Fatalf("the fleet's record was\n%s\nand is now\n%s", before, after)

@@ -5,12 +5,12 @@ import (
 	"strconv"
 )
 
-// oldEpoch is where a controller before protocol 6 keeps Progress.Epoch. Any earlier controller would drop from the record what it does not know,
-// such as a setting that holds a release. But it steps down at a record that shows a later leader. So each version writes a huge number here, one below the last version's,
-// and takes any lower one for the epoch.
+// oldEpoch is a field in which controllers of earlier versions keep Progress.Epoch. Such a controller would drop from the record what it does not know,
+// such as a setting that holds a release. But it steps down at a record that shows a later leader, so it is shown the last possible one.
+// It would outbid any lower number in its next term. So each version keeps the true epoch in a new field.
 type oldEpoch uint64
 
-const lastEpoch oldEpoch = math.MaxUint64 - 1
+const lastEpoch oldEpoch = math.MaxUint64
 
 func (oldEpoch) MarshalJSON() ([]byte, error) {
 	return strconv.AppendUint(nil, uint64(lastEpoch), 10), nil
@@ -18,10 +18,13 @@ func (oldEpoch) MarshalJSON() ([]byte, error) {
 
 // takeOldEpoch completes a Progress that has just been read.
 func (p *Progress) takeOldEpoch() {
-	if p.OldEpoch < lastEpoch {
-		p.Epoch = uint64(p.OldEpoch)
+	switch {
+	case p.EpochOf4 != lastEpoch:
+		p.Epoch = uint64(p.EpochOf4)
+	case p.EpochOf5 != lastEpoch:
+		p.Epoch = uint64(p.EpochOf5)
 	}
-	p.OldEpoch = 0
+	p.EpochOf4, p.EpochOf5 = 0, 0
 }
 
 // LastLeader reads from a fleet's record what it says of the last leader to work on it.
@@ -34,4 +37,4 @@ func (l LastLeader) Epoch() uint64 {
 }
 
 // ShutsOutOlder reports whether no controller of an earlier version can work on the fleet.
-func (l LastLeader) ShutsOutOlder() bool { return l.Progress.OldEpoch == lastEpoch }
+func (l LastLeader) ShutsOutOlder() bool { return l.Progress.EpochOf5 == lastEpoch }

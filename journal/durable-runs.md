@@ -64,6 +64,35 @@ A task is given up after 5 to 10 s of silence, since its node may only have hand
 That left out the other heirs, a node that was only cut off, and an old node that is killed in its grace. So the controller's questions now name the nodes that have died or been given up in the last 30 s, to nodes whose app has runs.
 Answering `Report.TaskNodes` instead would have taken two more rounds of reports. A wrong word only repeats a step, since a run hears just one leg.
 
+## What a stream waits for after a kill
+
+The target is a stall of 2 s. `TestStockChatsFollowRunsThroughDeploysAndAKill` often showed more on a loaded machine, and once 10 s. That run left no logs. Two causes were found that can add up to it, and a third remains.
+All times here are of single runs, on 32 cores with a load of 70 to 140.
+
+**A range that was greeted too early: up to 5 s.** A node holds a range before it has read its indexes, and until then knows none of its timers. A report that came in between used up the visit to the new cells.
+Their legs then waited for the next check, and stuck or parked runs missed the visit too. The engine now counts an arrival when a range is installed and again when it is loaded, and a visit goes by that count and not by time.
+Counting each load as a gain would have been shorter, but each gain has the purge's keys listed again. This was found by reading, and `TestAStepIsBegunAgainOnceItsRangeIsLoaded` shows it. No cluster's log was seen to.
+
+**The test's own clients: 2.5 to 7 s, by calculation.** After `restart`, the stock client reads the whole answer again, which takes 0.55 s of processor for 12,000 chunks. Ten pages did so in one process, which was also the model's.
+Each page now has a process. The answers were also longer than planned, since each deploy took 110 s: a leg is evidence only once it ends, so the rollout rested at each step for one that never did.
+
+**The replays share a thread.** With both mended, a run of ten minutes still stalled for 6.8 s at the kill, and the last repeat came after 5.1 s. That looked like the timer again, which was a wrong guess:
+a run with logging, and with journals of the same 500 entries, had no such wait.
+
+| after the kill | s | what bounds it |
+| --- | --- | --- |
+| the replacement has started | 0.43 | loading the bundle |
+| it serves the ranges | 0.62 | the tail of the log. A lost host takes up to 3 s |
+| all ten legs have begun | 0.88 | a tick of 50 ms, two commits and a guest. Another heir waits for a report, 0.25 to 1 s. A leg that is lost twice in one step waits 1 s more |
+| the first repeat reaches the model | 2.2 | ten replays, which take turns: 0.7 s of processor |
+| the last one does | 3.2 | about 0.13 s of processor for each first turn, with 330 messages for `streamText` |
+
+The gateway's poll has no backoff of its own, and the client resumes at once. So a stall is about 0.9 s, plus 0.2 s for each such run that the node had, plus the client's own reading.
+With six short chats it was 0.82 to 0.97 s in four runs. Ten chats of eleven minutes on one node miss the target.
+Spreading the legs over guests was not tried. A lane grows only while events wait, and these are all placed within 25 ms, before any has used the thread.
+
+In that run of ten minutes all 20 agents finished. The deploys repeated none of 7,405 calls, and stalled for 1.6 and 1.9 s. The kill repeated 10, with their keys.
+
 ## A chat from the manual alone
 
 A tester (a model) first wrapped the model's stream in a step, left the loop to `streamText`, and wrote that loop's chunks from outside. The first turn streamed. Later chunks queued behind the tools' calls, so the question to the person
@@ -73,6 +102,11 @@ Reading the code then showed that "inside a step" meant "while a step runs". So 
 A callback that has lost its context still counts as inside, since it would otherwise wait for the step that waits for it.
 
 The stock client cannot drop chunks. Hiding `restart` from it would show the lost step's words twice, so its error is kept, and `resumeStream()` reads the answer afresh.
+
+## An agent in Go from the manual alone
+
+Another tester (a model) wrote one with steps, a sleep, a wait, followed output and a cancel. It went through the test kit's clock, crashes and deploys, and on a cluster through a deploy, a release that diverged, a rollback and a kill.
+Its one mistake was `errors.As` with a `*sluice.StepError`, which compiles and never matches, so its retries did not happen. The manual now names the type.
 
 ## Figures
 

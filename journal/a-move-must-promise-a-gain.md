@@ -42,7 +42,9 @@ which took about 35 s a host while half of its requests waited 2 s. On a small h
 So a host with over 256 MiB of cells must meet three more rules. Smaller ones are treated as before.
 
 1. **Its users must have lost more than the move would cost them.** Each second adds their mean wait beyond that elsewhere, counting only waits over 262 ms, and forgets a 300th of the sum.
-   The cost is 2 s for each 64 MiB beyond the 256. For 2 GiB that is 56 s: a mean of 2 s gets there in 30 s, and one under 0.19 s never does.
+   The cost is 2 s for each 64 MiB beyond the 256. For 2 GiB that is 56 s: a mean of 2 s gets there in 30 s, and one under 0.175 s never does.
+   At first every host forgot a 300th, so the mean that never got there grew with its size: with 20 GiB, users could wait 2 s for ever. From 2 GiB on, a host now forgets more slowly instead.
+   A cap on the cost would also have ended that, but would move the largest hosts after half a bad minute.
 2. **A rollout or rollback that is on its way goes first,** for up to five minutes. One that stands at a stop does not.
 3. **Its nodes leave in turn, after a copy,** as in a drain. A rollback that begins meanwhile takes its own nodes off the host, and the others wait for its end. After two minutes, the rest go at once.
 

@@ -15,6 +15,8 @@ const (
 	moveRate, moveDelay = 64 << 20, 2 * time.Second
 	// Each round forgets one of so many parts of what a host's users have lost. So a small loss never adds up to a move's cost.
 	horizon = 300
+	// A larger host's losses are remembered for longer, so that a lasting Delay above bearable adds up to any cost.
+	bearable = 175 * ms
 	// givesWay is the longest that an emptying waits for rollouts, which may be stuck or follow each other.
 	givesWay = 5 * time.Minute
 	// turnTime is how long the nodes of a host that is still slow may take to leave in turn.
@@ -62,13 +64,18 @@ func meanLongWait(waits evidence.Histogram) (total time.Duration) {
 
 // weigh takes in the round's Delay and Stake.
 func (r *record) weigh(now time.Duration) {
-	r.lost += r.reading.Delay - r.lost/horizon
+	r.lost += r.reading.Delay - r.lost/max(horizon, r.cost()/bearable)
 	if !r.reading.Stake.Rolling {
 		r.calm = now
 	}
 }
 
 func (r *record) large() bool { return r.reading.Stake.Bytes > smallBytes }
+
+// cost is what a large host's users would lose by its emptying.
+func (r *record) cost() time.Duration {
+	return time.Duration((r.reading.Stake.Bytes-smallBytes)/moveRate) * moveDelay
+}
 
 // pressing reports whether the host's cells must leave at once, whatever that costs. A brisk restore holds a fleet up too, but ends.
 func (r *record) pressing() bool {
@@ -83,7 +90,7 @@ func (r *record) awaitsRollout(now time.Duration) bool {
 
 // tooCostly says why a host whose users would gain by a move is not emptied yet, or is empty.
 func (r *record) tooCostly(now time.Duration) string {
-	switch cost := time.Duration((r.reading.Stake.Bytes-smallBytes)/moveRate) * moveDelay; {
+	switch cost := r.cost(); {
 	case !r.large() || r.pressing():
 	// Safeguard: a large host is emptied only once its users have lost more than that would cost them.
 	case r.lost <= cost:

@@ -1,6 +1,7 @@
 package slowhost
 
 import (
+	"fmt"
 	"strings"
 	"testing"
 	"time"
@@ -39,6 +40,21 @@ func TestALargeHostIsEmptiedOnlyOnceItsUsersHaveLostMoreThanThatCosts(t *testing
 	c.expect(t, "after a bad spell", "h0", "")
 	c.run(10, suffering(2*time.Second))
 	c.expectInTurn(t, "once that has lasted", true)
+}
+
+func TestNoHostIsSoLargeThatItsUsersSufferForEver(t *testing.T) {
+	// A host that runs a fifth of the time delays its users by about 210 ms.
+	for _, test := range []struct {
+		bytes        int64
+		delay        time.Duration
+		kept, leaves int
+	}{{4 << 30, 210 * ms, 1200, 1260}, {20 << 30, 2 * time.Second, 300, 360}, {200 << 30, 10 * time.Second, 600, 660}} {
+		c, slow := cluster{hosts: 20}, both(suffering(test.delay), func(r *Reading) { r.Stake.Bytes = test.bytes })
+		c.run(test.kept, slow)
+		c.expect(t, fmt.Sprintf("before %+v pays", test), "h0", "")
+		c.run(test.leaves-test.kept, slow)
+		c.expectInTurn(t, fmt.Sprintf("once %+v pays", test), true)
+	}
 }
 
 func TestALargeHostWaitsForRolloutsButNotForEver(t *testing.T) {

@@ -64,5 +64,17 @@ A host that never ends a restore is empty within 6 s there, and the rollback end
 
 `sluice bench slow-host --hosts 4 --nodes 8 --cells 4000 --rate 300` ran once on a busy machine: the host was named after 3.9 s and empty after 4.2. A scratch build in which 1 MiB is large took 3.9 and 4.4 s, in two steps. No request failed in either.
 
+A second reader (a model) tried the rules on real processes on a busy machine: 8 nodes on 4 hosts, in a scratch build that counts each node as 1 GiB, or as nothing for the old rule. No request failed. Most figures are of one run.
+
+| one host | a rollout, large | old rule | a rollback, large | old rule |
+| --- | --- | --- | --- | --- |
+| is stopped for good | 4 s | | 2.5 s | |
+| runs a fifth of the time | 6 s | 5 s | 1 s | 1.5 s |
+| runs 8 ms in each second | 55 and 72 s | 9 s | 13 and 37 s | 4 and 6 s |
+
+At rest, the host that runs a fifth of the time was emptied after 8 minutes, and after 5 s when it really had about 370 MB. While a host copies cells, standing still is not held against it, as before.
+The last row is a cost of these rules (SERVE24). That host opens the gate for a moment every second or two, so it is not in the way, and the rollout waits up to 40 s for a successor that starts on it.
+To count a slow start as being in the way would mend that, but starts are slow on every contended host too. Not built.
+
 **What is left.** These rules have not run at full size, and the cost comes from one run. A large host that closes the gate is still emptied with no copy (SERVE24). One with only timers and mail keeps its nodes, unless it closes the gate.
 A new leader counts only the bytes of nodes that have reported, so a host that it names before they have is taken for small.

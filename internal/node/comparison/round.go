@@ -146,7 +146,7 @@ func (r *round) work(ctx context.Context) (err error) {
 	if err := r.trio.warmUp(ctx); err != nil {
 		return err
 	}
-	ctx, cancel := context.WithTimeoutCause(ctx, r.order.For+r.order.Extra+patience, errOverdue)
+	ctx, cancel := context.WithTimeoutCause(ctx, r.order.For+max(r.order.Extra, r.floorTime())+patience, errOverdue)
 	defer cancel()
 	// A slow start comes out of the round's time, but leaves it at least half.
 	r.began, r.spent = time.Now(), r.service.samples.headStart(r.order.Settled, r.order.Shapes)
@@ -172,10 +172,10 @@ func (r *round) work(ctx context.Context) (err error) {
 			r.giveUpShapes()
 		}
 		switch {
-		case late >= overtime+r.order.Extra:
+		case late >= overtime+r.order.Extra && !r.isToppingUp(late):
 			r.noteUntried()
 			return r.trio.compareLeftovers(ctx)
-		case len(r.unsettled) > 0 || r.service.samples.has(r.spent, late >= 0 || r.hasEnough()):
+		case len(r.unsettled) > 0 || r.service.samples.has(r.spent, late >= 0 || r.hasEnough()), r.isToppingUp(late):
 			err = r.takeTurn(ctx)
 		case late >= 0, r.mayEndEarly(ctx): // A sample that comes from now on has come after the round.
 			return r.trio.compareLeftovers(ctx)
@@ -245,6 +245,9 @@ func (r *round) noteUnsampled() {
 func (r *round) next() *sample {
 	r.takeShared()
 	late := time.Since(r.until)
+	if r.isToppingUp(late) {
+		return r.service.samples.takeBelow(r.spent, r.order.Floor)
+	}
 	if late >= overtime+r.order.Extra {
 		return nil
 	}
@@ -283,6 +286,10 @@ func (r *round) takeTurn(ctx context.Context) (err error) {
 		if own := account(next.route, next.served); err == nil && !skip.SaysNothing() { // Otherwise the route has yet to have its trial.
 			if (r.spent[own] == 0 || isPartner) && began.Before(r.until) { // A slow route's first trials must not use up the others' time.
 				r.until = r.until.Add(max(time.Since(began)-max(r.order.For/4, overtime), 0))
+			}
+			if next.wasServed() {
+				r.spent[trials+next.route]++
+				turn.Spent[trials+next.route]++
 			}
 			shape := shapeOf(next.route, next.sort)
 			r.charge(turn.Spent, began, own, r.noteShape(shape))

@@ -371,23 +371,27 @@ func (all *samples) has(spent ledger, onlyUntried bool) bool {
 	return all.next(spent, onlyUntried) != nil
 }
 
-// take returns the newest sample of the next sort, or nil. Those that an earlier round has taken come last.
+// take returns a sample of the next sort, or nil.
 func (all *samples) take(spent ledger, onlyUntried bool) *sample {
 	all.mu.Lock()
 	defer all.mu.Unlock()
-	best := all.next(spent, onlyUntried)
-	if best == nil {
+	return all.next(spent, onlyUntried).take()
+}
+
+// take returns the newest sample that waits, or nil if the sort is. Those that an earlier round has taken come last.
+func (so *sort) take() *sample {
+	if so == nil {
 		return nil
 	}
 	at := -1
-	for i, s := range slices.Backward(best.slots) {
-		if !s.taken && (at < 0 || best.slots[at].takenBefore && !s.takenBefore) {
+	for i, s := range slices.Backward(so.slots) {
+		if !s.taken && (at < 0 || so.slots[at].takenBefore && !s.takenBefore) {
 			at = i
 		}
 	}
-	best.slots[at].taken = true
-	best.taken++
-	return best.slots[at].sample
+	so.slots[at].taken = true
+	so.taken++
+	return so.slots[at].sample
 }
 
 // takeOwn marks a sample as taken, if it is still kept.

@@ -147,6 +147,7 @@ func (m Memo) follow(s subject) (_ Memo, ask []string) {
 				Earlier: earlier()[t.sets[h.set].old], Shapes: shapes()[t.sets[h.set].old], Stored: runs().left(h.stored), Ranges: n.Ranges[:min(len(n.Ranges), sampledRanges)],
 			}
 			m.Orders[name].Enough, m.Orders[name].WarmUp = time.Duration(t.sets[h.set].part*float64(whole)), t.withNetwork
+			m.Orders[name].Floor = t.floor(s)
 			h.ordered = s.Now
 			t.holders[name], ask = h, append(ask, name)
 		default:

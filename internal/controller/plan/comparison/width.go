@@ -31,3 +31,14 @@ func mostSets(f *diagnose.Fleet, number int) int {
 	}
 	return min(widestSets, idle)
 }
+
+// routeFloor is how many trials each route is to have in a small fleet. So many miss a fault that shows in one sample of five once in 200 comparisons.
+const routeFloor = 24
+
+// floor returns each set's part of that. Neither a larger fleet nor a release that nothing can hold has one, so neither takes longer for it.
+func (t try) floor(s subject) int {
+	if len(t.holders) > maxSets*holdersPerSet || !s.mayBeHeld() {
+		return 0
+	}
+	return routeFloor / len(t.sets)
+}

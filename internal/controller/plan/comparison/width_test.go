@@ -39,3 +39,34 @@ func TestIdleHostsDoTheUsualWorkSoonerOnMoreSets(t *testing.T) {
 		}
 	}
 }
+
+func TestOnlyASmallFleetsSetsShareAFloor(t *testing.T) {
+	for holders, want := range map[int]int{1: 24, 2: 24, 4: 12, 8: 6, 9: 0, 180: 0} {
+		s := newStage(4, holders)
+		s.step()
+		s.step()
+		if len(s.Memo.Orders) != holders {
+			t.Fatalf("%d holders have %d orders", holders, len(s.Memo.Orders))
+		}
+		for name, order := range s.Memo.Orders {
+			if order.Floor != want {
+				t.Errorf("of %d holders, %s has a floor of %d", holders, name, order.Floor)
+			}
+		}
+	}
+}
+
+func TestAnUrgentReleaseHasNoFloor(t *testing.T) {
+	s := newStage(4, 2)
+	s.Record.Releases[1].Urgent = true
+	s.step()
+	s.step()
+	if len(s.Memo.Orders) == 0 {
+		t.Fatal("no holder has an order")
+	}
+	for name, order := range s.Memo.Orders {
+		if order.Floor != 0 {
+			t.Errorf("%s has a floor of %d", name, order.Floor)
+		}
+	}
+}

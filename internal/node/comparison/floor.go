@@ -18,7 +18,7 @@ func (r *round) floorTime() time.Duration {
 	if r.order.Floor == 0 {
 		return 0
 	}
-	return r.order.For
+	return max(r.order.For, r.shapeTime())
 }
 
 // isToppingUp reports whether a round that is so late has only such samples to begin. One that has left a shape untried makes way for the next try.

@@ -26,7 +26,7 @@ type ComparisonOrder struct {
 	For time.Duration `json:"for"`
 	// Enough, if set, lets the holder end sooner: once the set has run trials for so long, and has tried every route and shape.
 	Enough time.Duration `json:"enough,omitempty"`
-	// Floor is how many trials each route is to have in the set, if it has the samples. The holder may take For once more for that.
+	// Floor is how many trials each route is to have in the set, if it has the samples. The holder may take For once more for that, or a part of Extra.
 	Floor int `json:"floor,omitempty"`
 	// Extra lengthens that moment, and the time in which the last trial must end.
 	Extra time.Duration `json:"extra,omitempty"`

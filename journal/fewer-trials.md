@@ -103,4 +103,33 @@ Each ran once with `--cells 200 --rate 200 --parallel 4`, at a load of 60 to 280
 | `full-scan`, `cache-grows` | They passed 0.4.0 too, and were not looked into again. |
 | `private-search` | 0.4.0 stopped it. In four more runs it was held three times, by 1 of 12, 2 of 8 and 4 of 9 samples. At one search in five, ten samples miss it once in nine runs. |
 
-The last is `strict-postcode`'s case again, as `prefix-search` may be: a fault that depends on the data, and not on the shape, needs more samples than a busy host has time for. No small rule mends that.
+The last is `strict-postcode`'s case again, as `prefix-search` may be: a fault that depends on the data, and not on the shape, needs more samples than a busy host has time for.
+
+## A floor for each route
+
+**Time bounds a route's samples, and not their supply.** A fleet of four nodes has two sets, whose 4.5 s go to about 35 routes. Each node tried 0 to 5 searches in a round, and ended with 3 to 24 still waiting.
+
+**In a fleet of up to eight holders, a round that has done all that it must goes on with the routes that have had fewer than 24 trials.** Each set has its part of those, and the route with the fewest goes first.
+A first try may take its time once more for that, and a later one the 15 s that it has for shapes. A first try that has left a shape does not, since another follows. A route that stays below the floor holds nothing.
+Orders carry no floor in a larger fleet, or for a release that nothing can hold. At one sample in five, 24 miss a fault once in 200 comparisons, and 12 once in 15.
+
+Each run had `--cells 200 --rate 200` and four nodes, at a load of 80 to 165 on 32 cores. The samples are the route's, in the runs that held the release.
+
+| option | `private-search` held | samples | `strict-postcode` held | samples |
+| --- | --- | --- | --- | --- |
+| 0.5.0 | 8 of 8 | 10 to 21 | 3 of 3 | 7 to 15 |
+| fewer trials | 10 of 11 | 10 to 19 | 8 of 8 | 8 to 11 |
+| a floor, with 4.5 s more in each try | 7 of 8 | 8 to 23 | 7 of 8 | 15 to 21 |
+| **a floor, with 15 s in a later try** | 8 of 8 | 29 to 34 | 8 of 8 | 23 to 28 |
+
+So few runs cannot tell those rates apart, and the gain shows in the samples. **The guess that fewer trials had lost much was wrong:** 0.5.0 tried a median of 17 searches, against 13, and could miss too.
+The third option's miss of `strict-postcode` came after about 20 trials of the route, some perhaps of the same samples. Chance explains that badly, and its cause was not found.
+
+It costs time where hosts are busy. `private-search` was held after 18 to 24 s, and not 13 to 16, and `strict-postcode` after 16 to 22 s, and not 11 to 12.
+The first five rollouts of `TestEveryFaultOnMixedWork` converged in a mean of 20 s, against 14 in a run beside it. No quiet machine was measured.
+
+| other option | why not |
+| --- | --- |
+| Call a route below the floor unfinished | A quiet fleet has no such number of samples, and each of its releases would wait. |
+| Keep or store more samples | Those that are kept were not all run. |
+| One count over all sets and tries | Orders would have to carry each route's count. Each set counts for itself, and a later try begins at none. |

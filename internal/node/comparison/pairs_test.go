@@ -26,6 +26,16 @@ func TestACacheWhoseKeyLacksTheCellShowsThoughItsRouteHasOneShape(t *testing.T) 
 	}
 }
 
+func TestARouteHasTrialsUpToTheFloorThoughItsTimeIsUp(t *testing.T) {
+	th := withBalances(t)
+	sampleReads(th, "/", "ada", "bob", "eve", "joe")
+	order := supervised(th, accounts(""), accounts(""))
+	order.Floor = 3
+	if found := await(th, order, ended); found.Findings["GET /"].Compared != 3 || len(found.Owed)+len(found.Hurried) > 0 {
+		t.Errorf("it has compared %d samples, and has left %q and %q", found.Findings["GET /"].Compared, found.Owed, found.Hurried)
+	}
+}
+
 // remembering answers with its cell's name, or with that of the first cell which had the same query. A POST writes that name too.
 func remembering(faulty bool) func() App {
 	return func() App {

@@ -122,6 +122,7 @@ Each run had `--cells 200 --rate 200` and four nodes, at a load of 80 to 165 on 
 | a floor, with 4.5 s more in each try | 7 of 8 | 8 to 23 | 7 of 8 | 15 to 21 |
 | **a floor, with 15 s in a later try** | 8 of 8 | 29 to 34 | 8 of 8 | 23 to 28 |
 
+With the last, the 22 harmless releases of both sets passed, once each.
 So few runs cannot tell those rates apart, and the gain shows in the samples. **The guess that fewer trials had lost much was wrong:** 0.5.0 tried a median of 17.5 searches, against 13, and could miss too.
 The third option's miss of `strict-postcode` came after about 20 trials of the route, some perhaps of the same samples. Chance explains that badly, and its cause was not found.
 

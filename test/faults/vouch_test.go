@@ -16,6 +16,7 @@ import (
 	"sluice.dev/sluice/internal/base/clock"
 	"sluice.dev/sluice/internal/bench/testcluster"
 	"sluice.dev/sluice/internal/protocol/cluster"
+	"sluice.dev/sluice/internal/testkit"
 )
 
 // vouchWhenAsked is the person for whom a restarted store waits if faults have also taken a controller's directory.
@@ -45,10 +46,15 @@ func (r *run) vouchWhenAsked() {
 	})
 }
 
+// roll returns the controller of each witness that the store would wait for.
+func (r *run) roll() map[string]string {
+	roll, _ := checked.ReadFile[struct{ Witnesses map[string]string }](filepath.Join(r.Store.Dir, "witnesses.json")) // There is none at first.
+	return roll.Witnesses
+}
+
 // forgetfulControllers names those on the store's roll whose directory lacks the witness that is listed there.
 func (r *run) forgetfulControllers() (names []string) {
-	roll, _ := checked.ReadFile[struct{ Witnesses map[string]string }](filepath.Join(r.Store.Dir, "witnesses.json")) // There is none at first.
-	for witness, name := range roll.Witnesses {
+	for witness, name := range r.roll() {
 		if slices.ContainsFunc(r.Controllers, func(m *testcluster.Machine) bool {
 			has, _ := checked.ReadFile[struct{ Name string }](filepath.Join(m.Dir, "witness.json")) // It may be gone or corrupt.
 			return m.Name == name && has.Name != witness
@@ -62,6 +68,8 @@ func (r *run) forgetfulControllers() (names []string) {
 func TestAWipedControllerAndARestartedStoreLoseNoWrite(t *testing.T) {
 	r := startRun(t, notesApp)
 	r.addClient(notes, 50)
+	// A controller joins the roll at its second call after the first fleet is made.
+	testkit.Eventually(t, "every controller is on the store's roll", func() bool { return len(r.roll()) == len(r.Controllers) })
 	wiped, _ := r.Leader()
 	wiped.Crash()
 	r.Store.Crash()

@@ -35,7 +35,7 @@ type Verdict struct {
 	Kept   string
 	// InTurn says that they leave as in a drain: after a copy, and with the rollout if there is one. Otherwise they all go at once, before any other step.
 	InTurn bool
-	// ReliefExpected says that other work takes its processors or its disk stalls, and that it will be emptied within seconds if its users wait.
+	// ReliefExpected says that other work takes its processors or its disk stalls, and that a rollout is passing, or it will be emptied within seconds if its users wait.
 	// Its nodes then queue requests that they would otherwise refuse. It needs no Cause.
 	ReliefExpected bool
 	// Harm is what its users suffer. Without a Cause, it is told only once it has lasted.

@@ -130,7 +130,7 @@ func TestAStarvedHostWhosePulsesWaitIsNamedAtItsUsersFirstWait(t *testing.T) {
 	c.expect(t, "after three seconds", "h0", "")
 }
 
-func TestReliefIsExpectedOnlyWhereAStarvedHostWouldBeEmptied(t *testing.T) {
+func TestReliefIsExpectedOnlyWhereAStarvedHostsBacklogWillEnd(t *testing.T) {
 	starved := both(hogged, harmed)
 	for name, test := range map[string]struct {
 		hosts, rounds int
@@ -146,6 +146,9 @@ func TestReliefIsExpectedOnlyWhereAStarvedHostWouldBeEmptied(t *testing.T) {
 		"with only one other host":   {2, 1, []fault{starved}, false},
 		"while the others are busy":  {3, 1, []fault{starved, loaded, loaded}, false},
 		"while all hosts are hogged": {3, 1, []fault{starved, hogged, hogged}, false},
+		"kept, in a rollout":         {2, 20, []fault{both(starved, rolling)}, true},
+		"in one that never ends":     {2, int(givesWay/Round) + 2, []fault{both(starved, rolling)}, false},
+		"flooded in a rollout":       {4, 2, []fault{both(both(loaded, harmed), rolling)}, false},
 	} {
 		c := cluster{hosts: test.hosts}
 		if c.run(test.rounds, test.faults...); c.Of("h0").ReliefExpected != test.want || c.Of("h1").ReliefExpected {

@@ -68,6 +68,8 @@ func (r *record) expectsRelief(now time.Duration, inService, sound []*record) bo
 	switch {
 	case (r.stoodOut[coresTaken] | r.stoodOut[diskStalls]).inLast(shortRun) == 0:
 		return false
+	case r.awaitsRollout(now): // The backlog of its nodes' starts and moves ends with the rollout.
+		return true
 	case r.Vacate:
 		// Safeguard: no long queues on a host whose emptying does not end.
 		return now-r.vacated < reliefTime

@@ -91,7 +91,7 @@ func (g *Gate) Inside() int {
 // Waited adds up all waits at the gate.
 func (g *Gate) Waited() time.Duration { return time.Duration(g.waited.Load()) }
 
-// CatchUp lets the node fall further behind for a while. It is for a backlog that will soon end: a failover's, or that of a host which is about to be emptied.
+// CatchUp lets the node fall further behind for a while. It is for a backlog that will soon end: a failover's, or that of a starved host which is in a rollout or about to be emptied.
 func (g *Gate) CatchUp() { g.held.Store(new(time.Now())) }
 
 func (g *Gate) catchingUp() bool {

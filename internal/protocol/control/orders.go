@@ -114,7 +114,7 @@ type ReportOrder struct {
 	DeadNodes []string `json:"deadNodes,omitempty"`
 	// RetryFailedFor, unless zero, is a release that may have mended failed timers and mail. The node tries those at once, one time for each release.
 	RetryFailedFor int `json:"retryFailedFor,omitempty"`
-	// ReliefExpected says that the node's host is starved or stalls, and is about to be emptied. The node bears a longer backlog for a while.
+	// ReliefExpected says that the node's host is starved or stalls, and is in a rollout or about to be emptied. The node bears a longer backlog for a while.
 	ReliefExpected bool `json:"reliefExpected,omitempty"`
 	// AtRest says that no rollout is open, and that no range is to move or split. A node whose packs fit on its disk then fetches all that it lacks.
 	AtRest bool `json:"atRest,omitempty"`

@@ -81,6 +81,11 @@ func TestABucketEmptiedUnderARunningCluster(t *testing.T) {
 	if answer := c.Do(post("/shop/notes", "soon lost", nil)); answer.Status != http.StatusCreated {
 		t.Fatalf("the first write got %+v", answer)
 	}
+	// A controller's witness begins to count within a second of the first fleet.
+	for _, controller := range c.AwaitProcesses(1, func(p rig.Process) bool { return p.Role == "controller" }) {
+		_, err := rig.Poll(c.Context(), func() (os.FileInfo, error) { return os.Stat(filepath.Join(controller.Dir, "witness.json")) }, func(os.FileInfo) bool { return true })
+		c.Must(err)
+	}
 
 	objects := storetest.Open(t, server.Config)
 	listed, err := objects.List(c.Context(), testcluster.BucketPrefix, "")

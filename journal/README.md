@@ -140,7 +140,7 @@ when it was written. [The manual](../README.md#documentation) describes the prod
 | [What a request waits for in a handoff](a-held-request.md) |  |
 | [One trial for each schema](one-trial-for-each-schema.md) |  |
 | [Comparing a new release with the old one](comparison.md) |  |
-| [Stored samples](stored-samples.md) | [rules-for-the-comparison](rules-for-the-comparison.md), [fewer-trials](fewer-trials.md), [beside-another-cell](beside-another-cell.md), [the-gates-last-rows](the-gates-last-rows.md) |
+| [Stored samples](stored-samples.md) | [rules-for-the-comparison](rules-for-the-comparison.md), [fewer-trials](fewer-trials.md), [beside-another-cell](beside-another-cell.md), [the-gates-last-rows](the-gates-last-rows.md), [a-new-held-out-set](a-new-held-out-set.md) |
 | [Telling a difference from noise](comparison-noise.md) | [words-of-a-program](words-of-a-program.md) |
 | [Naming routes and keys without users' values](words-of-a-program.md) |  |
 | [A difference waits for a person](differences.md) |  |

@@ -53,6 +53,26 @@ A rollout then replaced its apps in 23.3 s. Every cell of both clusters read bac
 - The step `lose-zone` then never saw the fault, probably because the hosts had gone before it listed them. The other runs used `rollout --faults`.
 - That step's traffic went on during the next run of 4eee515e, which so had twice the load on its machines. We left that run out: it failed 822 requests.
 
+## Thirty million cells
+
+This was 4ed6d641, on 138 machines [as before](a-thousand-nodes.md), and took 326 core-hours. During the rollout, other tenants took a median 17% of a host's time and 55% of the worst host's. That is more than last time.
+The seeding took 14 minutes and not 9, which left no time to read the cells back.
+
+**The answer to the third question is no.** The sockets opened, but 150 s after the deploy under 1% of the cells had moved, and we stopped it. So there are no figures for waits or failures, and there was no rollback.
+
+| seconds after the deploy | what happened |
+| --- | --- |
+| 19 | A host that kept standing still was to be emptied. Half of its requests waited over 262 ms, against 33 elsewhere. A handoff from the old nodes ran into its time limit, and another at 63 s. |
+| 58 | Its cells were still leaving. The gate then waited for their restores. Only a fifth of the cells had a current warm copy. |
+| 89 | The canary got its cells, and passed at 101 s. |
+| 107 | A second host fell silent, and two of its nodes were recovered. |
+| 114 | That host was to be emptied too, and the gate again waited for restores. |
+
+The new rules did keep other slow hosts, as the status said. Both of these hosts probably fell under the exception for one that closes the gate for 3 s. Six hosts were also emptied during the seeding, five of them in its first minutes, while they held little.
+
+**We had guessed that needless emptying was the whole fault. It is also that any emptying stops the rollout for about a minute,** and among 60 such hosts one stalls about that often. So SERVE87 is open again, in that form.
+What is left of [the three options](a-thousand-nodes.md) is the last: let steps pass nodes that are being emptied or restored. It changes the gate, and we did not begin it.
+
 ## On one machine
 
 These ran in turn on a virtual AMD EPYC machine of 32 cores, with [the manual's commands](../docs/figures.md). No request failed.

@@ -102,7 +102,7 @@ Of the failures, 37,591 were 503s of a cell with too many requests waiting, 2,21
    [Emptying in turn](slow-hosts.md) was meant to prevent this, but it covers only hosts whose processors are seen to be taken, and these "kept standing still".
 3. **The store and the leader are no longer in the way.** A rollout's steps took a second each, mostly waiting for the slowest node's answer.
 
-The second is SERVE87, which [has since been mended](a-move-must-promise-a-gain.md). We did not do that in a hurry, since emptying is also how a rollout gets past a host that has really stalled. The options:
+The second is SERVE87, which has since been [mended in part](a-move-must-promise-a-gain.md), and [run again](full-size-of-0.6.0.md). We did not do that in a hurry, since emptying is also how a rollout gets past a host that has really stalled. The options:
 
 | option | for | against |
 | --- | --- | --- |

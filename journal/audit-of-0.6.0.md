@@ -55,6 +55,21 @@ No record had a lost write, a second writer, a stale or wrong answer, or a cell 
 - **One run failed because two supervisors exited.** They had been started on a store that the script had emptied, and refused it, as they should. The checker had allowed that only to controllers.
   It now allows any role's exit with that message in that time, and the same record passes. A write that is acknowledged in that time had only been counted, and now fails the run. There was none.
 
+## Again, after the last change
+
+All nine scripts ran again at 68855695, with a new seed, beside other tests. Seven passed, and the checkers caught all 68 planted errors.
+
+**Two failed one rule: a held cell had changed its release.** In both it was a cell that had moved to another fleet and back before the hold. A move purges the old place, and a purge takes a cell out of its group, as the manual says.
+The checker had kept the first list of members. No other held cell changed, and no other rule broke. The page on moves now says that the cell leaves its group. We read the two records, and did not run them again.
+
+At the same commit, these ran too:
+
+| what | result |
+| --- | --- |
+| 12 new seeds of each of the simulation's 20 scenarios, from 40100001 | passed |
+| `TestRandomFaults` and `TestRandomFaultsOnMixedWork`, with `-long -seed 410 -length 3m` | passed |
+| every mutant, but for those of the simulation's `TestEachSafeguardIsMissed`, which had not ended, and of the fault suite | two of the comparison's survived. Their tests passed without the rules, so `TestNoNoiseOutweighsASampleThatIsProvenOrStands` now finds them out |
+
 ## What was not checked
 
 - Previews, and so promise 5. Wrong or stopped clocks. Damaged objects, and `fleet repair`. TypeScript, and any real bucket.

@@ -340,7 +340,7 @@ func TestLoansEndForProcessesThatKnowNone(t *testing.T) {
 			playLent(t, func(s *script) {
 				s.will(s.a, s.b)
 				s.retire(s.a)
-				expectFormat(s, s.b, record.Format)
+				expectFormat(s, s.b, record.WillFormat)
 				end(s)
 				expectFormat(s, s.b, record.SharedFormat)
 				s.expectNo("tails/a/")

@@ -94,7 +94,7 @@ func TestAWillWritesNoPackAndSwapsNoLease(t *testing.T) {
 		}
 		var stored struct{ Format int }
 		s.must(json.Unmarshal(testkit.Must(s.truth().Get(context.Background(), nodelog.StateKey("a"))).Data, &stored))
-		if stored.Format != record.Format {
+		if stored.Format != record.WillFormat {
 			t.Errorf("a record with a will has format %d, which a build of protocol 6 would rewrite", stored.Format)
 		}
 		s.failOver(heir, 34)

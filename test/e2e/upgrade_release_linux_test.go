@@ -19,7 +19,7 @@ import (
 )
 
 // A running cluster of this version must upgrade unnoticed.
-const lastRelease = "0.5.0"
+const lastRelease = "0.6.0"
 
 // The fleet "notes" is under checked traffic from beginning to end, and has enough nodes to use relays.
 // The fleet "past" has a history that the version wrote, with a bad release in it.

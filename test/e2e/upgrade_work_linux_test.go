@@ -14,7 +14,7 @@ import (
 // Versions before the last no longer run, but their backups are still on people's disks.
 func TestBackupsOfEarlierVersionsAreRestored(t *testing.T) {
 	t.Parallel()
-	for version, lacksMail := range map[string]bool{"0.2.0": true, "0.3.0": false, "0.4.0": false, lastRelease: false} {
+	for version, lacksMail := range map[string]bool{"0.2.0": true, "0.3.0": false, "0.4.0": false, "0.5.0": false, lastRelease: false} {
 		t.Run(version, func(t *testing.T) {
 			earlier, folder := buildOfVersion(t, version), t.TempDir()
 			old := testcluster.Start(t, rig.Options{Sluice: earlier.sluice})

@@ -79,7 +79,7 @@ func unpack(t *testing.T, fixture string) *site {
 
 // Here the old nodes outlive their supervisors, and the old programs are still there to be tried.
 func TestAStoppedClusterIsUpgraded(t *testing.T) {
-	for _, version := range []string{"0.1.0", "0.2.0", "0.3.0", "0.4.0", "0.5.0"} {
+	for _, version := range []string{"0.1.0", "0.2.0", "0.3.0", "0.4.0", "0.5.0", "0.6.0"} {
 		t.Run(version, func(t *testing.T) {
 			old := buildRelease(t, version)
 			s := newSite(t, old.sluice)

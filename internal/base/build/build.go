@@ -6,7 +6,7 @@ import (
 )
 
 // Version is this build's, in an app too. The changelog has an entry for each.
-const Version = "0.6.0"
+const Version = "0.7.0"
 
 // Of names the version of another process from what it has stated. A preview's node may state anything, so the name is cut short.
 func Of(stated string) string {

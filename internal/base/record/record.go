@@ -19,8 +19,11 @@ import (
 
 // An object states the oldest format that describes it, so that every build which understands it may read it.
 
-// Format is the newest that this build reads and writes. It is for an object that a build of protocol 6 must neither read nor rewrite.
-const Format = 4
+// Format is the newest that this build reads and writes. It is for an object that a build of protocol 7 must neither read nor rewrite.
+const Format = 5
+
+// WillFormat is that of a node's record that has a will or a loan, and of a batch whose mark comes before a will.
+const WillFormat = 4
 
 // CommitFormat is that of an object that has commits: a batch, a tail, a pack or a volume.
 const CommitFormat = 3

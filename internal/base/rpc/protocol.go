@@ -12,8 +12,8 @@ import (
 // any other that speaks a version from OldestProtocol to Protocol, whichever of them calls.
 // Each release raises Protocol, so that a peer can tell which fields it would ignore.
 const (
-	Protocol       = 7
-	OldestProtocol = 6
+	Protocol       = 8
+	OldestProtocol = 7
 )
 
 // Protocols states the versions that this build speaks, as "1" or "1-2".

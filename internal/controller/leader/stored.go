@@ -37,7 +37,7 @@ type storedSeat struct {
 const (
 	century = 100 * 365 * 24 * time.Hour
 	// shutOut is the OldGrace that this version writes.
-	shutOut = century + 2
+	shutOut = century + 3
 )
 
 func (s seat) MarshalJSON() ([]byte, error) {

@@ -45,8 +45,11 @@ func TestTheSeatPassesFromEarlierVersionsAndNeverBack(t *testing.T) {
 		if got := readAs[seat](t, seatOfProtocol5{oldSeat{Leader: leader, Grace: century + 1}, s.Vacant, s.Grace}); got != older {
 			t.Errorf("%+v of protocol 6 is read as %+v", s, got)
 		}
-		if got := readAs[oldSeat](t, s); got.Grace <= century+1 {
-			t.Errorf("a standby of protocol 6 takes %+v for a record of its own version", s)
+		if got := readAs[seat](t, seatOfProtocol5{oldSeat{Leader: leader, Grace: century + 2}, s.Vacant, s.Grace}); got != older {
+			t.Errorf("%+v of protocol 7 is read as %+v", s, got)
+		}
+		if got := readAs[oldSeat](t, s); got.Grace <= century+2 {
+			t.Errorf("a standby of protocol 7 takes %+v for a record of its own version", s)
 		}
 		if got := readAs[seat](t, oldSeat{s.Leader, s.Vacant, s.Grace}); got != older {
 			t.Errorf("%+v of protocol 4 is read as %+v", s, got)

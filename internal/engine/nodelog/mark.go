@@ -30,7 +30,7 @@ const markTag keyspace.Range = 1 << 63
 
 func (m Mark) append(b []byte) []byte {
 	if m.ForWill {
-		b[0] = record.Format
+		b[0] = record.WillFormat
 	}
 	b = codec.AppendBytes(codec.AppendBytes(codec.AppendInt(b, uint64(markTag)), m.Heir.Name), m.Heir.Addr)
 	// Safeguard: the floor in a mark.

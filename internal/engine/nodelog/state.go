@@ -57,7 +57,7 @@ type State struct {
 // StoredFormat keeps a build of protocol 6 from a record that has a will or a loan, which it would drop.
 func (s State) StoredFormat() int {
 	if s.Will != nil || len(s.Borrowed) > 0 {
-		return record.Format
+		return record.WillFormat
 	}
 	return record.SharedFormat
 }

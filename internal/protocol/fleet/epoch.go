@@ -23,8 +23,10 @@ func (p *Progress) takeOldEpoch() {
 		p.Epoch = uint64(p.EpochOf4)
 	case p.EpochOf5 != lastEpoch:
 		p.Epoch = uint64(p.EpochOf5)
+	case p.EpochOf6 != lastEpoch:
+		p.Epoch = uint64(p.EpochOf6)
 	}
-	p.EpochOf4, p.EpochOf5 = 0, 0
+	p.EpochOf4, p.EpochOf5, p.EpochOf6 = 0, 0, 0
 }
 
 // LastLeader reads from a fleet's record what it says of the last leader to work on it.
@@ -37,4 +39,4 @@ func (l LastLeader) Epoch() uint64 {
 }
 
 // ShutsOutOlder reports whether no controller of an earlier version can work on the fleet.
-func (l LastLeader) ShutsOutOlder() bool { return l.Progress.EpochOf5 == lastEpoch }
+func (l LastLeader) ShutsOutOlder() bool { return l.Progress.EpochOf6 == lastEpoch }

@@ -13,6 +13,7 @@ func TestARecordOfAnyVersionTellsItsEpoch(t *testing.T) {
 	for version, stored := range map[string]string{
 		"0.4.0": `{"progress": {"epoch": 7}}`,
 		"0.5.0": `{"progress": {"epoch": 18446744073709551615, "leaderEpoch": 7}}`,
+		"0.6.0": `{"progress": {"epoch": 18446744073709551615, "leaderEpoch": 18446744073709551615, "lastLeader": 7}}`,
 		"this":  own,
 	} {
 		var f Fleet
@@ -31,12 +32,12 @@ func TestARecordOfAnyVersionTellsItsEpoch(t *testing.T) {
 // A controller that is deposed campaigns again, with the epoch after the one that it was shown.
 func TestEarlierVersionsAreShownAnEpochThatHasNoNext(t *testing.T) {
 	var seen struct {
-		Progress struct{ Epoch, LeaderEpoch uint64 }
+		Progress struct{ Epoch, LeaderEpoch, LastLeader uint64 }
 	}
 	if err := json.Unmarshal(testkit.Must(json.Marshal(Fleet{Progress: Progress{Epoch: 7}})), &seen); err != nil {
 		t.Fatal(err)
 	}
-	if seen.Progress.Epoch != math.MaxUint64 || seen.Progress.LeaderEpoch != math.MaxUint64 {
+	if seen.Progress.Epoch != math.MaxUint64 || seen.Progress.LeaderEpoch != math.MaxUint64 || seen.Progress.LastLeader != math.MaxUint64 {
 		t.Errorf("they are shown %+v", seen.Progress)
 	}
 }

@@ -14,10 +14,11 @@ import (
 type Progress struct {
 	// Epoch is that of the last leader to work on the fleet. A new leader writes it
 	// first of all, so that no swap that an older one had prepared can land.
-	Epoch uint64 `json:"lastLeader,omitempty"`
-	// EpochOf4 is where versions up to 0.4.0 keep it, and EpochOf5 where 0.5.0 does. Both are zero except in the store.
+	Epoch uint64 `json:"leaderTerm,omitempty"`
+	// EpochOf4 is where versions up to 0.4.0 keep it, EpochOf5 where 0.5.0 does, and EpochOf6 where 0.6.0 does. All are zero except in the store.
 	EpochOf4 oldEpoch `json:"epoch"`
 	EpochOf5 oldEpoch `json:"leaderEpoch"`
+	EpochOf6 oldEpoch `json:"lastLeader"`
 	// Provisioned is set before any node starts. From then on a missing lease is lost data.
 	Provisioned bool `json:"provisioned,omitempty"`
 	// Size is the number of nodes that the fleet is meant to have.

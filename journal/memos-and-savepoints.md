@@ -50,7 +50,7 @@ No other code runs during a synchronous savepoint, so all that it undoes is its 
 | refuse them, as the prototype did | is right, but `await db.transaction(async …)` is what Drizzle's manual shows |
 | let them succeed, and undo the event if one fails | chosen |
 
-A success needs no care at all: nothing is undone, so even savepoints side by side now work. After a failure nothing of the event is saved, so it does not matter whose write was whose. The event must then not report success.
+A success needs no care at all: nothing is undone, so even savepoints side by side now work. ([That was wrong](bug-overlapping-transactions-overwrite.md).) After a failure nothing of the event is saved, so it does not matter whose write was whose. The event must then not report success.
 A request may answer 4xx, such as 409 for a broken constraint, if the rollback has left nothing. Anything else fails, with the remedy in its error.
 
 We first counted only writes before the savepoint and after it. That has a hole: a handler counts a failed login beside a transaction that it has not yet awaited, and answers 401. The count was undone in silence.

@@ -23,10 +23,25 @@ var ErrProcessLost = errors.New("the process that ran the task has ended")
 // ErrSeveralStatements refuses a script that Host.Query has not run.
 var ErrSeveralStatements = errors.New("multiple statements in one call can have no rows and no arguments")
 
+type harmlessError struct{ error }
+
+func (e harmlessError) Unwrap() error { return e.error }
+
+// Harmless marks the error of a statement that has left the cell as it was. It returns nil for nil.
+func Harmless(err error) error {
+	if err == nil {
+		return nil
+	}
+	return harmlessError{err}
+}
+
+// IsHarmless reports whether Harmless has marked an error.
+func IsHarmless(err error) bool { return errors.As(err, new(harmlessError)) }
+
 // Rows is one run of a statement from Host.Query. It is not safe for concurrent use. The end of the event closes it.
 type Rows interface {
 	Columns() []string
-	// Writes reports whether the statement may change the cell.
+	// Writes reports whether the statement may change the cell. It turns false if the statement ends or fails without having done so.
 	Writes() bool
 	// Read calls each with the next rows, until each returns false or the statement ends. A value is nil, or an int64,
 	// float64, string or []byte. The slice is used again for the next row.

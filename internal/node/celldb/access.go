@@ -34,7 +34,9 @@ func (a *access) use(f func(*conn) error) error {
 		if a.ended {
 			return errEnded
 		}
-		return f(c)
+		err := f(c)
+		a.session.noteFailure(err)
+		return err
 	})
 }
 

@@ -25,8 +25,10 @@ type Rows struct {
 	loan    *loan
 	columns []string
 	writes  bool
-	row     []any
-	result  result
+	// hasPaused says that a Read has returned before the statement's end, so that the last one has not seen all that it did.
+	hasPaused bool
+	row       []any
+	result    result
 }
 
 // Query begins a statement. If script is set, it also takes several without arguments. They are run at once, and have no rows.
@@ -49,6 +51,8 @@ func (d *Direct) Query(query string, args []driver.NamedValue, script bool) (*Ro
 		ran, err = (&appConn{r.statement.access}).ExecContext(context.Background(), query, nil)
 		r.result, _ = ran.(result)
 		r.writes = true
+	} else {
+		err = app.Harmless(err) // Nothing has run yet.
 	}
 	r.row = make([]any, len(r.columns))
 	return r, err
@@ -73,10 +77,12 @@ func (r *Rows) Read(each func(row []any) (more bool)) (ended bool, _ error) {
 		err := r.loan.rows.nextStored(r.row)
 		for ; err == nil; err = r.loan.rows.nextStored(r.row) {
 			if !each(r.row) {
+				r.hasPaused = true
 				return nil
 			}
 		}
 		stopping := r.stop(c)
+		r.writes = r.writes && (r.hasPaused || c.policy.appDDL || c.raw.TotalChanges() != before)
 		if !errors.Is(err, io.EOF) {
 			return err
 		}

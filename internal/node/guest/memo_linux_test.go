@@ -140,6 +140,25 @@ func TestAnIndexThatClosesOverAMemoCannotSaveItsUndoneChange(t *testing.T) {
 	})
 }
 
+// The builder stands for Drizzle's, whose statement runs only when it is awaited.
+func TestNoMemoKeepsTheChangeOfAStatementThatFailed(t *testing.T) {
+	withAccount(t, `const held = first(cell), insert = () => cell.sql.run("INSERT INTO other (rowid) VALUES (1), (1)");
+		const builder = { execute() {}, then: (resolve, reject) => (async () => insert())().then(resolve, reject) };
+		try {
+			if (path === "plain") { held.n += 500; insert(); }
+			if (path.startsWith("builder")) await cell.transactionSync(() => { held.n += 500; return builder; });
+		} catch {
+			if (path !== "builder-and-write") return new Response(null, { status: 409 });
+		}
+		add(cell, held);`, func(_ *testing.T, r *rig) {
+		for cell, status := range map[string]string{"plain": "409", "builder": "409", "builder-and-write": "500"} {
+			r.Expect(r.call(cell, "add", ""), "200 1")
+			r.Expect(r.call(cell, cell, ""), status)
+			r.Expect(r.call(cell, "add", ""), "200 2")
+		}
+	})
+}
+
 // Each read keeps its guest's thread until the other has begun, so they are in two guests.
 func TestReadersInTwoGuestsEachLoadTheirMemosOnce(t *testing.T) {
 	withAccount(t, `if (path === "make") return new Response();

@@ -1,6 +1,9 @@
 package guest_test
 
 import (
+	"encoding/json"
+	"fmt"
+	"math/rand/v2"
 	"strings"
 	"testing"
 
@@ -22,6 +25,12 @@ func TestAnAsynchronousSavepointThatFailsUndoesItsWholeEvent(t *testing.T) {
 		"builder":      {mayRefuse, `await tx(() => (put(), { execute() {}, then: (_, reject) => reject(1) }))`},
 		"sink":         {mayRefuse, `const sink = new WritableStream({ write() {} }); await tx(async () => { await new Blob(["a"]).stream().pipeTo(sink); await bad(); })`},
 		"drizzle":      {mayRefuse, `await db.transaction(async (tx) => { await tx.insert(t).values({ v: 1 }); await tx.transaction(async (inner) => inner.rollback()); })`},
+		"idle":         {mayRefuse, `cell.sql.run("DELETE FROM t"); cell.sql.all("UPDATE t SET v = 2 RETURNING v"); await tx(bad)`},
+		"failedread":   {mayRefuse, `for (const sql of ["nonsense", "SELECT json('{')"]) try { cell.sql.all(sql); } catch {} await tx(bad)`},
+		"failedwrite":  {mayRefuse, `try { cell.sql.run("INSERT INTO t (rowid) VALUES (1), (1)"); } catch {} await tx(bad)`},
+		"orfail":       {fails, `try { cell.sql.run("INSERT OR FAIL INTO t (rowid) VALUES (1), (1)"); } catch {} await tx(bad)`},
+		"firstrow":     {fails, `cell.sql.get("INSERT INTO t VALUES (1) RETURNING v"); await tx(bad)`},
+		"table":        {fails, `cell.sql.run("CREATE TABLE u (v)"); await tx(bad)`},
 		"before":       {fails, `put(); await tx(bad)`},
 		"after":        {fails, `await tx(bad).finally(put)`},
 		"beside":       {fails, `const failing = tx(bad); put(); await failing`},
@@ -78,5 +87,62 @@ func TestAnAsynchronousSavepointThatFailsUndoesItsWholeEvent(t *testing.T) {
 		testkit.Eventually(t, "the task's transaction has failed", func() bool {
 			return strings.Contains(string(r.Expect(r.call("task", "rows", ""), "200").Body), "make the transaction's function synchronous")
 		})
+	})
+}
+
+// order is one way to sell an item, after some turns of the event loop.
+type order struct {
+	Way   string `json:"way"`
+	Turns int    `json:"turns"`
+}
+
+// Orders of every kind run one after another, or side by side. Either the request fails whole, or each item was sold once.
+func TestTransactionsThatOverlapTakeTurnsOrAreRefused(t *testing.T) {
+	const stock = 2
+	ways := []string{"async", "sync", "builder", "nested", "plain"}
+	onEachNodeJS(t, func(t *testing.T, nodeJS tsapp.NodeJS) {
+		dir := tsapp.New(t, "drizzle-orm")
+		tsapp.Write(dir, "src/index.ts", `import { setImmediate as turn } from "node:timers/promises";
+			import { drizzle } from "drizzle-orm/durable-sqlite"; import { integer, sqliteTable } from "drizzle-orm/sqlite-core";
+			const stock = sqliteTable("stock", { n: integer() });
+			export default { migrations: ["CREATE TABLE stock (n); INSERT INTO stock VALUES (`+fmt.Sprint(stock)+`)"],
+				async fetch(request, cell) {
+					const how = request.url.split("/").pop(), db = drizzle(cell), left = () => db.select().from(stock).get().n;
+					if (how === "left") return Response.json(left());
+					let sold = 0;
+					const take = (n) => (n > 0 && sold++, db.update(stock).set({ n: Math.max(n - 1, 0) }));
+					const slowly = async () => { const n = left(); await turn(); await take(n); };
+					const ways = {
+						async: () => db.transaction(slowly),
+						sync: () => db.transaction(() => take(left()).run()),
+						builder: () => db.transaction(() => take(left())),
+						nested: () => db.transaction(async (tx) => { await turn(); await tx.transaction(slowly); }),
+						plain: () => take(left()).run(),
+					};
+					const place = async ({ way, turns }) => { while (turns-- > 0) await turn(); await ways[way](); };
+					const orders = await request.json();
+					if (how === "together") await Promise.allSettled(orders.map(place));
+					else for (const order of orders) await place(order);
+					return Response.json(sold);
+				} };`)
+		r := emptyRig(t)
+		r.serving(Must(start(t, nodeJS, dir, r.Limits, &r.output)))
+		random, outcomes := rand.New(rand.NewPCG(1, 2)), map[string]int{}
+		for round := range 120 {
+			cell, how, orders := CellName(round), []string{"together", "together", "inturn"}[round%3], make([]order, 2+random.IntN(2))
+			for i := range orders {
+				orders[i] = order{ways[random.IntN(len(ways))], random.IntN(3)}
+			}
+			got := Describe(<-r.Attempt(r.call(cell, how, string(Must(json.Marshal(orders))))))
+			left := string(r.Expect(r.call(cell, "left", ""), "200").Body)
+			soldOut, refused := got == fmt.Sprint("200 ", stock) && left == "0", strings.HasPrefix(got, "500") && left == fmt.Sprint(stock)
+			if !soldOut && (!refused || how == "inturn") {
+				t.Errorf("%v, %s: the answer is %s, and %s are left", orders, how, got, left)
+			}
+			outcomes[how+got[:3]]++
+		}
+		if outcomes["together200"] == 0 || outcomes["together500"] == 0 {
+			t.Errorf("the outcomes are %v", outcomes)
+		}
 	})
 }

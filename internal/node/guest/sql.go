@@ -47,9 +47,14 @@ func (c *cursors) query(host app.Host, f *wire.Frame, reply *wire.Writer) error 
 	if err != nil {
 		return err
 	}
-	reply.Texts(rows.Columns()).Flag(rows.Writes())
+	writesAt := reply.Texts(rows.Columns()).Len()
 	c.last++
-	return c.page(c.last, rows, firstOnly, reply)
+	err = c.page(c.last, rows, firstOnly, reply.Flag(false))
+	if !rows.Writes() {
+		return app.Harmless(err)
+	}
+	reply.SetFlagAt(writesAt)
+	return err
 }
 
 // more adds a statement's next page to the reply.

@@ -64,7 +64,11 @@ func codeOf(err error) string {
 
 // refusal is the reply to a call that has failed.
 func refusal(event uint32, err error) []byte {
-	return putStatus(wire.New(wire.Reply, event), err).Frame()
+	w := putStatus(wire.New(wire.Reply, event), err)
+	if app.IsHarmless(err) {
+		w.Flag(true)
+	}
+	return w.Frame()
 }
 
 // settlement says how an effect has ended that the guest's thread did not wait for.

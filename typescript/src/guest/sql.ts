@@ -43,21 +43,15 @@ class Statement {
         frame.text("").value(value);
       }
     }
-    let reply: Reader;
-    try {
-      reply = run.call(frame);
-    } catch (error) {
+    const reply = run.call(frame, (refusal, error) => {
       if (!isScriptRefused(error)) {
-        run.savepoints?.noteWrite(); // A script, or an INSERT OR FAIL, keeps what it has written.
+        run.savepoints?.noteStatement(!refusal.optionalFlag()); // A script, or an INSERT OR FAIL, keeps what it has written.
       }
-      throw error;
-    }
+    });
     this.#run = run;
     this.columns = reply.texts();
     const writes = reply.flag();
-    if (writes) {
-      run.savepoints?.noteWrite();
-    }
+    run.savepoints?.noteStatement(writes);
     this.#takePage(reply);
     // No savepoint can begin or end while a write has rows left, and Drizzle closes no cursor.
     while (writes && wanted === "rows" && this.#cursor !== 0) {

@@ -188,7 +188,7 @@ export class Reader {
 
   /** Reads a last flag, which is left out unless it is set. */
   optionalFlag(): boolean {
-    return this.#at < this.#frame.length && this.flag();
+    return this.#at < headBytes + this.#frame.readUInt32LE() && this.flag(); // A reply's buffer goes on past its end.
   }
 
   flag(): boolean {

@@ -93,6 +93,9 @@ func (w *Writer) Flag(set bool) *Writer {
 	return w.tag(0)
 }
 
+// SetFlagAt sets the flag that was added when Len returned at.
+func (w *Writer) SetFlagAt(at int) { w.bytes[at] = 1 }
+
 func (w *Writer) tag(b byte) *Writer {
 	w.bytes = append(w.bytes, b)
 	return w

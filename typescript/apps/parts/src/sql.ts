@@ -189,9 +189,10 @@ export const sqlCases: Record<string, Case> = {
     assert.equal(logOf(cell), "[beside, a, b]");
   },
 
-  async "savepoints-side-by-side"(cell) {
+  async "savepoints-in-turn"(cell) {
     const step = (line: string) => cell.transactionSync(() => setImmediate().then(log.bind(null, cell, line)));
-    await Promise.all([step("a"), step("b")]);
+    await step("a");
+    await step("b");
     assert.equal(logOf(cell), "[a, b]");
   },
 

@@ -190,7 +190,6 @@ func (o purgeOrder) finish(ctx context.Context) error {
 	r.events.forget(o.cells())
 	err = o.amend(ctx, func(f *fleet.Fleet) {
 		*f = r.events.redacted(*f)
-		f.Spec.Groups = f.Spec.Groups.Without(o.cells())
 		f.Purges = f.Purges.MissedBy(o.Away, o.Nodes)
 		f.Purges.Versioned = versioned
 	})

@@ -1,11 +1,13 @@
 package sim
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"strconv"
 	"time"
 
+	"sluice.dev/sluice/internal/controller"
 	"sluice.dev/sluice/internal/protocol/fleet"
 )
 
@@ -17,7 +19,12 @@ type team struct {
 }
 
 // runGrouped is one seeded run of a team that deploys, queues, holds and rolls back while groups' ranges are split and gathered.
-func runGrouped(s *simulation) error {
+func runGrouped(s *simulation) error { return runTeam(s, team.act) }
+
+// runHeld is runGrouped with more holds, and with all that could take a held group along: rollbacks that are undone, programs that stop starting, and lost nodes.
+func runHeld(s *simulation) error { return runTeam(s, team.tryHolds) }
+
+func runTeam(s *simulation, act func(team)) error {
 	s.set(func() { s.rate = 50 })
 	c := team{newOperator(s, 4), fleet.DefaultSpec().Rollout, fleet.Groups{
 		"staff": fleet.Members("c0", "absent"), "beta": fleet.Members("c1"), "acme": fleet.Members("c2", "c3"), "bank": fleet.Members("c4"),
@@ -41,12 +48,14 @@ func runGrouped(s *simulation) error {
 	c.hold("acme")
 	for gap := pick(c.random, []time.Duration{2 * time.Second, 5 * time.Second}); s.Now() < 60*time.Second && s.oracle.err() == nil; {
 		c.reviveControllers()
-		c.act()
+		act(c)
 		if s.Run(between(c.random, time.Millisecond, gap)); unlucky && c.random.IntN(4) == 0 {
 			c.strikeAnyone()
 		}
 		c.promote()
+		s.groups.believe(c.leadersStatus)
 	}
+	s.set(func() { s.spoil = nil })
 	s.setWeather(calm)
 	s.Run(longestFault)
 	client.Kill()
@@ -72,6 +81,59 @@ func (c team) hold(group string) {
 	c.change("hold", func(f fleet.Fleet) (fleet.Fleet, error) {
 		return f.Hold(fleet.Hold{Group: group, Until: c.wall().Add(lasts)}, c.wall())
 	})
+}
+
+// leadersStatus is the zero status if no controller gives one at once.
+func (c team) leadersStatus() fleet.Status {
+	answers := make(chan fleet.Status, len(c.seats))
+	c.tell("status", func(ctx context.Context, leader *controller.Controller) error {
+		status, err := leader.Status(ctx, fleetName, 0)
+		if err == nil {
+			select {
+			case answers <- status:
+			default:
+			}
+		}
+		return err
+	})
+	if !c.RunUntil(50*time.Millisecond, func() bool { return len(answers) > 0 }) {
+		return fleet.Status{}
+	}
+	return <-answers
+}
+
+func (c team) tryHolds() {
+	f := c.record()
+	holder := func(cell string) *node {
+		l, _ := c.leaseOf(cell, c.depth) // With no lease there is no node.
+		return c.node(l.Holder.Name)
+	}
+	switch n := holder(pick(c.random, []string{"c0", "c2", "c4", "c9"})); c.random.IntN(10) {
+	case 0:
+		until := c.wall().Add(between(c.random, 10*time.Second, 40*time.Second))
+		for _, group := range []string{"acme", "bank"} {
+			c.change("hold "+group, func(f fleet.Fleet) (fleet.Fleet, error) {
+				return f.Hold(fleet.Hold{Group: group, Until: until}, c.wall())
+			})
+		}
+	case 1, 2:
+		to := max(f.Newest().Number-1, 1) // Twice in a row, that undoes a rollback.
+		c.change("rollback", func(f fleet.Fleet) (fleet.Fleet, error) { return f.Rollback(to, c.wall()) })
+	case 3:
+		if n != nil {
+			c.set(func() { c.spoil = map[string]string{n.digest: abort} })
+			n.kill()
+			c.release(fmt.Sprint("fix", c.Now()))
+		}
+	case 4:
+		if n != nil {
+			n.kill()
+		}
+	case 5:
+		c.release(fmt.Sprint("program", c.Now()))
+	default:
+		c.act()
+	}
 }
 
 func (c team) act() {

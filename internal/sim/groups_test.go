@@ -140,6 +140,7 @@ func TestNoCellThatExistsGoesWithAGroupAndLaterOnesAreCounted(t *testing.T) {
 		}
 		later := neighbours("c1", 1)[0]
 		b.write(later)
+		b.await("a word on the name that has no cell", 30*time.Second, func() bool { return b.status("notes").Groups[1].Absent == 1 })
 		b.await("a follower", 30*time.Second, func() bool { return b.status("notes").Groups[1].Followers == 1 })
 		b.update("notes", fleet.Order{Seen: b.record().Seen()}.Promote)
 		b.awaitRelease(2)

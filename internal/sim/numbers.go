@@ -81,6 +81,11 @@ func (b *auditedBucket) putNode(ctx context.Context, key string, data []byte, wh
 
 // renumbered takes in a node's new number, and fails if a controller should not have given it.
 func (s *simulation) renumbered(n *node, release int) error {
+	for _, l := range s.exposure.leasesOf(n.Name) {
+		if err := s.groups.againstHolds(l.Range, l.Floor, release); err != nil {
+			return err
+		}
+	}
 	var was, is fleet.Release
 	s.set(func() {
 		s.numbers.taken[n.Name], was, is = release, s.numbers.releases[n.Release], s.numbers.releases[release]
@@ -100,6 +105,17 @@ func (s *simulation) renumbered(n *node, release int) error {
 func sameConfig(a, b fleet.Config) bool {
 	same := func(x, y any, entries int) bool { return entries == 0 || reflect.DeepEqual(x, y) }
 	return a.Limits == b.Limits && same(a.Env, b.Env, len(a.Env)+len(b.Env)) && same(a.Secrets, b.Secrets, len(a.Secrets)+len(b.Secrets))
+}
+
+func (e *exposure) leasesOf(holder string) (held []lease.Lease) {
+	e.mu.Lock()
+	defer e.mu.Unlock()
+	for _, l := range e.leases {
+		if l.Holder.Name == holder {
+			held = append(held, l.Lease)
+		}
+	}
+	return held
 }
 
 // raise lifts the floors of a node's leases, and reports whether the release may be on every cell.

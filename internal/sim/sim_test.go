@@ -51,6 +51,7 @@ var scenarios = []seeded{
 	{"Hindered", 6, runHindered},
 	{"Rolling", 6, runRolling},
 	{"Grouped", 8, runGrouped},
+	{"Held", 8, runHeld},
 	{"Sick", 8, runSick},
 	{"Loaded", 8, runLoaded},
 	{"Lanes", 60, onLanes(runReckless, []string{"r0", "r1", "h0"}, chooseRecklessly, tidyRecklessly)},

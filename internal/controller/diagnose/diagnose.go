@@ -10,6 +10,7 @@ import (
 	"sluice.dev/sluice/internal/controller/observe"
 	"sluice.dev/sluice/internal/controller/timing"
 	"sluice.dev/sluice/internal/protocol/fleet"
+	"sluice.dev/sluice/internal/protocol/keyspace"
 )
 
 // Fleet is what was observed, with its diagnosis.
@@ -44,6 +45,8 @@ type Fleet struct {
 	// replacing says that the newest release is on its way to replace the others. A pause from before it was
 	// made only delays that: whoever deployed it has not asked for cells to stay with a release that cannot serve them.
 	replacing bool
+	// heldRanges has those with a cell of a held group.
+	heldRanges map[keyspace.Range]bool
 	// unstartable has the answers of CannotStart.
 	unstartable map[int]bool
 	// heirs names the node that the claim gives all of another's ranges to, and givers those from which it gives a node any.

@@ -11,12 +11,8 @@ import (
 // A group that has a stage or a hold is kept apart: each of its cells gets a range of its own, and those
 // ranges get a node of their own. So a rollout moves or leaves whole nodes, as it does without groups.
 
-const (
-	// splinterDepth is the least depth of a named cell's range. The ranges of 256 names then take one new cell in 256.
-	splinterDepth = 16
-	// blindDepth is how far a range is split whose node cannot say which one cell it has, as a program of 0.5.0 cannot.
-	blindDepth = 32
-)
+// splinterDepth is the least depth of a named cell's range. The ranges of 256 names then take one new cell in 256.
+const splinterDepth = 16
 
 // Grouping is what a node has of the groups that are kept apart.
 type Grouping struct {
@@ -24,9 +20,11 @@ type Grouping struct {
 	Named []observe.Named
 	// Group is set if the node is that group's own: each of its ranges is a splinter with one of the group's names.
 	Group string
-	// OnHold says that the node has a cell of a held group, so that no rollout may empty it.
+	// OnHold says that the node has a cell of a held group, so that no rollout may empty it or give it another number.
 	OnHold bool
-	// Apart says that the node is not among the fleet's size: it is a group's own, or was when its release was left behind.
+	// OnlyHeld says that each of its ranges has such a cell, and that they are split as far as they can be.
+	OnlyHeld bool
+	// Apart says that the node is not among the fleet's size: it has only groups' cells, or had when its release was left behind.
 	Apart bool
 }
 
@@ -40,13 +38,28 @@ func (n *Node) HasCellOf(group string) bool {
 	return slices.ContainsFunc(n.Named, func(c observe.Named) bool { return c.Group == group })
 }
 
+// RangesOf returns, in order, the node's ranges that have cells of a group that is kept apart.
+func (n *Node) RangesOf(group string) (ranges []keyspace.Range) {
+	for _, c := range n.Named {
+		if c.Group == group {
+			ranges = append(ranges, c.Range)
+		}
+	}
+	slices.Sort(ranges)
+	return slices.Compact(ranges)
+}
+
 // group sets each holder's Grouping, and counts those that are apart.
 func (d *Fleet) group() {
 	apart, held := map[string]bool{}, map[string]bool{}
+	d.heldRanges = map[keyspace.Range]bool{}
 	for name := range d.Record.Spec.Groups {
 		apart[name], held[name] = d.Record.KeepsApart(name), d.Record.IsHeld(name)
 	}
 	for _, c := range d.Named {
+		if held[c.Group] {
+			d.heldRanges[c.Range] = true
+		}
 		if c.Holder != nil && apart[c.Group] {
 			n := d.nodes[c.Holder.Name]
 			n.Named, n.OnHold = append(n.Named, c), n.OnHold || held[c.Group]
@@ -54,11 +67,12 @@ func (d *Fleet) group() {
 	}
 	completed := d.Record.Progress.LastCompleted()
 	for _, n := range d.Holders {
-		if !n.HasOnlySplinters() {
-			continue
+		small := n.HasOnlySplinters()
+		if small {
+			n.Group = ownGroup(n)
 		}
-		n.Group = ownGroup(n)
-		if n.Apart = n.Group != "" || n.Release < completed; n.Apart {
+		n.OnlyHeld = n.OnHold && (small || n.Gone()) && len(d.MayAdvance(n.Ranges)) == 0
+		if n.Apart = n.Group != "" || n.OnlyHeld || small && n.Release < completed; n.Apart {
 			d.Apart++
 		}
 	}
@@ -87,7 +101,13 @@ func (d *Fleet) IsExposed(n *Node) bool { return d.IsNew(n) && !n.Apart }
 // StaysBehind reports whether the newest release is completed without a node.
 func (d *Fleet) StaysBehind(n *Node) bool {
 	// Safeguard: a release is completed only without held groups.
-	return n.Release < d.Newest.Number && (n.OnHold && n.Group != "" || d.Reached() || n.Apart && d.Record.SparedByRollback(n.Release))
+	return n.Release < d.Newest.Number && (n.OnlyHeld || d.Reached() || n.Apart && d.Record.LeavesForLater(n.Release))
+}
+
+// Inseparable reports whether a node has groups' cells among others, and no node of its release will start to take them away.
+// Their ranges are split, so a rollout can take some of the node's ranges and leave the rest.
+func (d *Fleet) Inseparable(n *Node) bool {
+	return n.Group == "" && len(n.Named) > 0 && d.CannotRun(n.Release) && n.Crowding().IsOver()
 }
 
 // Due returns the part of the key space that the newest release is to have.
@@ -101,9 +121,20 @@ func (d *Fleet) Arrived() float64 {
 	return 0
 }
 
-// IsHeldRange reports whether a range has a cell of a held group.
-func (d *Fleet) IsHeldRange(r keyspace.Range) bool {
-	return slices.ContainsFunc(d.Named, func(c observe.Named) bool { return c.Range == r && d.Record.IsHeld(c.Group) })
+// MayAdvance returns those of some ranges that no hold keeps on their release. The caller must not change the result.
+// This is the one rule of holds: no handoff, recovery, acquisition or renumbering gives any other range a later number.
+func (d *Fleet) MayAdvance(ranges []keyspace.Range) []keyspace.Range {
+	// Safeguard: a held group stays on its release.
+	isHeld := func(r keyspace.Range) bool { return d.heldRanges[r] }
+	if len(d.heldRanges) == 0 || !slices.ContainsFunc(ranges, isHeld) {
+		return ranges
+	}
+	return slices.DeleteFunc(slices.Clone(ranges), isHeld)
+}
+
+// BreaksHold reports whether a hold forbids some ranges to go from one release to another.
+func (d *Fleet) BreaksHold(ranges []keyspace.Range, from, to int) bool {
+	return to > from && len(d.MayAdvance(ranges)) < len(ranges)
 }
 
 // Crowding is what shares the ranges of a node's named cells.
@@ -113,11 +144,16 @@ type Crowding struct {
 	Uncounted bool
 	// Strangers counts, for each group, the other cells that are known to be in those ranges.
 	Strangers map[string]int
+	// Absent counts, for each group, the names that are known to have no cell.
+	Absent map[string]int
 }
+
+// IsOver reports whether each named cell is known to have its range to itself.
+func (c Crowding) IsOver() bool { return len(c.Crowded) == 0 && !c.Uncounted }
 
 // Crowding works that out from the node's census.
 func (n *Node) Crowding() Crowding {
-	c := Crowding{Strangers: map[string]int{}}
+	c := Crowding{Strangers: map[string]int{}, Absent: map[string]int{}}
 	names, loads := map[keyspace.Range]int{}, map[keyspace.Range]control.RangeLoad{}
 	for _, named := range n.Named {
 		names[named.Range]++
@@ -132,15 +168,18 @@ func (n *Node) Crowding() Crowding {
 	for _, named := range n.Named {
 		load, counted := loads[named.Range]
 		strangers := max(load.Cells-names[named.Range], 0)
-		if load.Cells == 1 && names[named.Range] == 1 && load.Only != 0 && load.Only != named.Hash {
+		onlyAnother := load.Cells == 1 && load.Only != 0 && load.Only != named.Hash
+		if onlyAnother && names[named.Range] == 1 {
 			strangers = 1
 		}
+		if onlyAnother || counted && load.Cells == 0 {
+			c.Absent[named.Group]++
+		}
 		c.Strangers[named.Group] += strangers
-		unsure := load.Cells == 1 && load.Only == 0 && named.Range.Depth() < blindDepth
 		switch {
 		case named.Range.Depth() == keyspace.MaxDepth:
 		// Safeguard: a named cell's range is split until it has no other.
-		case !isSplinter(named.Range), names[named.Range] > 1, strangers > 0, unsure:
+		case !isSplinter(named.Range), names[named.Range] > 1, strangers > 0:
 			c.Crowded = append(c.Crowded, named.Range)
 		case !counted:
 			c.Uncounted = true

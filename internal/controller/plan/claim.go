@@ -49,7 +49,8 @@ func (v *view) carryOut(claim *fleet.Claim, permitted bool) claimed {
 		if from == nil {
 			continue
 		}
-		move, void := control.Move{Ranges: from.Held(t.Ranges)}, t.To != "" && !v.mayTake(from, to)
+		move := control.Move{Ranges: from.Held(t.Ranges)}
+		void := t.To != "" && (!v.mayTake(from, to) || v.BreaksHold(move.Ranges, from.Release, to.Release))
 		if from.AtRest() && (void || len(move.Ranges) == 0) {
 			continue
 		}

@@ -13,6 +13,7 @@ import (
 type Groups map[string][]Member
 
 // Member is a cell of a group. Only its name's hash is kept, so that no copy of the record has a name that is purged later.
+// So a purge, or a move, need not touch a group: only the fleet file says who is in one.
 type Member struct {
 	Hash keyspace.Hash `json:"hash,string"`
 }
@@ -57,15 +58,6 @@ const ForGroup Purpose = "group"
 
 // Names returns those of the groups, in order.
 func (g Groups) Names() []string { return slices.Sorted(maps.Keys(g)) }
-
-// Without returns the groups without some cells.
-func (g Groups) Without(cells []string) Groups {
-	g, gone := maps.Clone(g), Members(cells...)
-	for name, members := range g {
-		g[name] = slices.DeleteFunc(slices.Clone(members), func(m Member) bool { return slices.Contains(gone, m) })
-	}
-	return g
-}
 
 // problem is File.problem for the groups.
 func (g Groups) problem() (key, problem string) {
@@ -169,11 +161,15 @@ type GroupStatus struct {
 	Cells int `json:"cells"`
 	// Followers counts the other cells that go with the group, since they were made in its ranges after those were set apart.
 	Followers int `json:"followers,omitempty"`
+	// Absent counts the names that are known to have no cell, as a misspelt one has none.
+	Absent int `json:"absent,omitempty"`
 	// Releases has, in order, those that its cells are on.
 	Releases []int `json:"releases"`
 	// Staged says that it goes before the canary.
 	Staged bool  `json:"staged,omitempty"`
 	Hold   *Hold `json:"hold,omitempty"`
+	// HoldAwaits says why the hold may not be relied on yet, if so.
+	HoldAwaits string `json:"holdAwaits,omitempty"`
 	// Misses names what a held group lacks of the newest release.
 	Misses []string `json:"misses,omitempty"`
 	// Reason says what the group waits for, if anything.

@@ -190,10 +190,3 @@ func TestAHoldDoesNotRunOutUnderARestore(t *testing.T) {
 		t.Errorf("the holds are %v, and the release is %+v", f.Holds, f.Newest())
 	}
 }
-
-func TestAPurgedCellLeavesItsGroup(t *testing.T) {
-	groups := newWeek(t).Spec.Groups
-	if left := groups.Without([]string{"ada", "acme"}); !reflect.DeepEqual(left, Groups{"staff": Members("007"), "acme": {}}) || len(groups["staff"]) != 2 {
-		t.Errorf("%v is left of %v", left, groups)
-	}
-}

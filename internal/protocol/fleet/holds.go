@@ -1,6 +1,7 @@
 package fleet
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 	"strings"
@@ -117,11 +118,29 @@ func (p Progress) Keeps(release int) bool {
 	return slices.ContainsFunc(p.Kept, func(k Kept) bool { return k.Release == release })
 }
 
-// SparedByRollback reports whether the newest release leaves alone the cells that a hold, now ended, has left on a release.
-// It would take them forward with no rehearsal, so they catch up afterwards.
-func (f Fleet) SparedByRollback(release int) bool {
-	newest := f.Newest()
-	return newest.SkipsStops() && release < newest.RollbackTo && release < f.Progress.LastCompleted()
+// LeavesForLater reports whether the newest release leaves alone the cells that a hold, now ended, has left on a release. They catch up afterwards.
+// A rollback would take them forward with no rehearsal, and a catch-up that has passed its canary would take them with no watch.
+func (f Fleet) LeavesForLater(release int) bool {
+	newest, rollout := f.Newest(), f.Progress.Rollout
+	unrehearsed := newest.SkipsStops() && f.isOlderCode(release, newest.RollbackTo)
+	unwatched := newest.EndsHold && rollout.Release == newest.Number && rollout.Passed > 0
+	return (unrehearsed || unwatched) && release < f.Progress.LastCompleted()
+}
+
+// isOlderCode reports whether one release's program first came before another's, or else its settings did.
+// Numbers cannot tell, since a rollback or a catch-up gives old code a new one.
+func (f Fleet) isOlderCode(release, than int) bool {
+	first := func(number int, alike func(a, b Release) bool) int {
+		of, known := f.Release(number)
+		for _, r := range f.Releases {
+			if known && alike(r, of) {
+				number = min(number, cmp.Or(r.RollbackTo, r.Number))
+			}
+		}
+		return number
+	}
+	sameProgram := func(a, b Release) bool { return a.Digest == b.Digest }
+	return cmp.Or(first(release, sameProgram)-first(than, sameProgram), first(release, Release.sameCode)-first(than, Release.sameCode)) < 0
 }
 
 // CatchUpDue reports whether cells that are no longer held lack a release whose rollout is over.

@@ -80,8 +80,8 @@ func check(f *diagnose.Fleet, holders diagnose.Nodes, last Memo) (r Report) {
 	for _, n := range holders {
 		before := faults()
 		switch outdated := staleness(f, n); {
-		// Its troubles are what the rollout is there to end. But a recovery that failed may still be moving ranges.
-		case f.WrittenOff(n) && !n.Fenced():
+		// Its troubles are what the rollout is there to end. But a recovery that failed may still be moving ranges, unless a hold has kept them out of it.
+		case f.WrittenOff(n) && (!n.Fenced() || n.OnlyHeld):
 		case n.Gone():
 			unheld.Add(unrecovered{n.Name, len(n.Ranges)})
 		case outdated != nil:

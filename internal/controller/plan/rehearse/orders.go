@@ -61,7 +61,7 @@ func (p *Planner) Orders(roll Rollout, pairs []Pair) Orders {
 	order := func(from, successor *node, cells bool) {
 		o := &control.RehearsalOrder{To: successor.Node.Node, Round: roll.Round(), Rollback: release.RollbackTo != 0}
 		if cells && p.NeedsCells(from, successor) {
-			o.Ranges = from.Ranges
+			o.Ranges = f.MayAdvance(from.Ranges)
 		}
 		if samples && p.sampled(from) {
 			o.Requests, o.Writes = policy.Rehearse, policy.RehearseWrites

@@ -74,7 +74,7 @@ func (p *Planner) Unrehearsed(from, to *node, ranges []keyspace.Range) wait.Reas
 	}
 	// Passed is sorted, as the node's ranges were in the order.
 	found, left := cmp.Or(p.Findings(from, to.Release), &control.Rehearsal{}), 0
-	for _, r := range ranges {
+	for _, r := range p.f.MayAdvance(ranges) {
 		if _, passed := slices.BinarySearch(found.Passed, r); !passed {
 			left++
 		}

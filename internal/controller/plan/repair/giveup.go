@@ -36,7 +36,11 @@ func (p planner) recoveries(replacements []place.Offer) (actions []action.Action
 		case draws && !p.mayDraw(): // Its cells would go to the newest release, while others may be doing so.
 			continue
 		}
-		moves := place.Deal(lost.Ranges, p.takers(r))
+		ranges := lost.Ranges
+		if r.Release > lost.Release {
+			ranges = p.MayAdvance(ranges)
+		}
+		moves := place.Deal(ranges, p.takers(r))
 		if len(moves) == 0 {
 			continue
 		}

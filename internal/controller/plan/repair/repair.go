@@ -82,7 +82,7 @@ func (p planner) replacements() (needs []place.Need) {
 		switch _, known := p.Record.Release(n.Release); {
 		case !known: // Its record is damaged. Every holder has reached the last completed release.
 			r.Release = cmp.Or(p.Record.Progress.LastCompleted(), p.Newest.Number)
-		case p.rescues(n), !n.OnHold && p.curable(n.Release, p.CannotKeep(n) && !p.leftToPeers(n)) && allowance.RepairMayMove(n.Release):
+		case p.rescues(n), p.cures(n) && allowance.RepairMayMove(n.Release):
 			r.Release, r.StartedSince, allowance = p.Newest.Number, p.witnessesFrom(n.Release), allowance.After(n.Share)
 		case n.Exited != 0:
 			r.NotBefore = n.Exited + timing.Restart.After(line.Strikes-1)
@@ -107,6 +107,16 @@ func (p planner) curable(release int, failing bool) bool {
 	return p.Failing(release) && (p.Newest.SkipsStops() || failing)
 }
 
+// cures is curable for a lost node's cells.
+func (p planner) cures(n *node) bool {
+	return p.mayAdvance(n) && p.curable(n.Release, p.CannotKeep(n) && !p.leftToPeers(n))
+}
+
+// mayAdvance reports whether some of a node's ranges may go to the newest release. Those of a held group stay with the node, even if it is lost.
+func (p planner) mayAdvance(n *node) bool {
+	return !p.StaysBehind(n) && len(p.MayAdvance(n.Ranges)) > 0
+}
+
 // leftToPeers reports whether a lost node's release no longer starts, but has running nodes that can take its cells.
 func (p planner) leftToPeers(n *node) bool {
 	return p.CannotStart(n.Release) && len(p.peersFor(n, n.Release)) > 0
@@ -120,7 +130,7 @@ func (p planner) rescues(n *node) bool {
 	noTaker := p.CannotStart(n.Release) && len(p.peersFor(n, n.Release)) == 0
 	// Safeguard: rescuing only stranded cells.
 	stranded := p.KeepsDying(n) || noTaker
-	return stranded && !p.StaysBehind(n) && p.Failing(n.Release) && p.Rollout.Allowance.MayRescue()
+	return stranded && p.mayAdvance(n) && p.Failing(n.Release) && p.Rollout.Allowance.MayRescue()
 }
 
 // mayDraw reports whether a repair may draw on the allowance. While a stop lies ahead, that is right only if no other move may be going on.
@@ -154,7 +164,7 @@ func (p planner) renumberings(replacements []place.Offer) (actions []action.Acti
 		}
 		release, _ := p.Record.Release(r.Release)
 		for _, n := range p.Holders {
-			if n.IsWell() && p.Record.Renumbers(n.Release, release) {
+			if n.IsWell() && !n.OnHold && p.Record.Renumbers(n.Release, release) {
 				actions = append(actions, action.Action{Kind: action.Renumber, Node: n.Name, Release: r.Release})
 			}
 		}

@@ -19,11 +19,11 @@ func (p planner) provide(pool *place.Pool, last Memo) (r Repairs) {
 	if len(p.Unheld) == 0 || p.GoingToSleep() {
 		return r
 	}
-	floor := 0 // The ranges with the highest floor are dealt first.
-	for _, f := range p.Unheld {
-		floor = max(floor, f)
-	}
+	ranges, floor := p.nextToDeal()
 	release := p.releaseFor(floor)
+	if p.BreaksHold(ranges, floor, release) {
+		release = floor
+	}
 	if p.stillborn(release) {
 		return Repairs{Stillborn: true}
 	}
@@ -45,21 +45,28 @@ func (p planner) provide(pool *place.Pool, last Memo) (r Repairs) {
 	if len(takers) == 0 || !ripe || inDoubt || p.Moving+p.Arriving > 0 {
 		return r
 	}
-	moves := place.Deal(p.unheldAt(floor), takers)
+	moves := place.Deal(ranges, takers)
 	for _, move := range moves[:min(len(moves), timing.Takeovers)] {
 		r.Moves = append(r.Moves, action.Action{Kind: action.Acquire, Node: move.To.Name, Ranges: move.Ranges, Why: "they had no holder"})
 	}
 	return r
 }
 
-// unheldAt returns the unheld ranges that have some floor.
-func (p planner) unheldAt(floor int) []keyspace.Range {
-	return slices.DeleteFunc(slices.Sorted(maps.Keys(p.Unheld)), func(r keyspace.Range) bool { return p.Unheld[r] != floor })
+// nextToDeal returns the unheld ranges that have the highest floor. Those of held groups come after all others, since their release may not start.
+func (p planner) nextToDeal() (ranges []keyspace.Range, floor int) {
+	ranges = slices.Sorted(maps.Keys(p.Unheld))
+	if others := p.MayAdvance(ranges); len(others) > 0 {
+		ranges = others
+	}
+	for _, r := range ranges {
+		floor = max(floor, p.Unheld[r])
+	}
+	return slices.DeleteFunc(ranges, func(r keyspace.Range) bool { return p.Unheld[r] != floor }), floor
 }
 
 // ownRelease returns the release that unheld ranges with some floor stay on, if it runs.
 func (p planner) ownRelease(floor int) int {
-	// Safeguard: a held range that has lost its holder stays on its release.
+	// Safeguard: a range that was left behind and has lost its holder stays on its release.
 	if p.Record.Progress.Keeps(floor) {
 		return floor
 	}
@@ -72,8 +79,8 @@ func (p planner) releaseFor(floor int) int {
 	cure := p.curable(release, p.CannotRun(release)) && p.mayDraw()
 	direct := len(p.Holders) == 0 && !p.Rehearsed // A step would only move them again.
 	stranded := p.Failing(release) && p.CannotStart(release) && len(place.Peers(p.Fleet, release, nil)) == 0
-	allowance, held := p.Rollout.Allowance, slices.ContainsFunc(p.unheldAt(floor), p.IsHeldRange)
-	if release == 0 || (direct || cure) && !held && allowance.RepairMayMove(release) || stranded && allowance.MayRescue() {
+	allowance := p.Rollout.Allowance
+	if release == 0 || (direct || cure) && allowance.RepairMayMove(release) || stranded && allowance.MayRescue() {
 		return p.Newest.Number
 	}
 	return release

@@ -7,6 +7,7 @@ import (
 
 	"sluice.dev/sluice/internal/controller/timing"
 	"sluice.dev/sluice/internal/protocol/fleet"
+	"sluice.dev/sluice/internal/protocol/keyspace"
 )
 
 // This file has the stages that come before the canary, and says when a group's node goes. Package steps gives each group that node.
@@ -18,6 +19,9 @@ type groupStage struct {
 	reached bool
 	// leavesRoom says that the stage needs no more nodes, so that others may be started for what follows.
 	leavesRoom bool
+	// catchingUp is for a release that ends holds, which has no group's stage. It says that some of the cells for which it was made lack it.
+	// Those are its canary, so the watch begins once all have moved.
+	catchingUp bool
 }
 
 // findGroupStage passes the stage of a group that has no cells.
@@ -25,6 +29,7 @@ func (s *State) findGroupStage() {
 	f := s.f
 	stage, pending := f.Record.NextGroupStage(s.Rollout)
 	if s.group = (groupStage{Stage: stage}); !pending {
+		s.findCatchUp()
 		return
 	}
 	if len(f.Record.Spec.Groups[stage.Group]) == 0 {
@@ -33,12 +38,29 @@ func (s *State) findGroupStage() {
 	}
 	holders := f.Holders.Filter(func(n *node) bool { return n.HasCellOf(stage.Group) })
 	old := holders.Filter(func(n *node) bool { return !f.IsNew(n) })
-	lacksSuccessor := func(n *node) bool {
-		return n.Group == "" || !f.Nodes.Any(func(next *node) bool { return next.For == n.Name && f.IsNew(next) && !next.Gone() })
-	}
 	stages := f.Record.GroupStages()
 	s.group.reached = len(holders) > 0 && len(old) == 0
-	s.group.leavesRoom = !old.Any(lacksSuccessor) && (stage == stages[len(stages)-1] || s.Rehearsal.Sampling != nil)
+	s.group.leavesRoom = !old.Any(s.lacksSuccessor) && (stage == stages[len(stages)-1] || s.Rehearsal.Sampling != nil)
+	if len(old) > 0 {
+		s.restartWatch()
+	}
+}
+
+func (s *State) findCatchUp() {
+	if behind := s.f.Holders.Filter(s.catchesUp); len(behind) > 0 {
+		s.group.catchingUp, s.group.leavesRoom = true, !behind.Any(s.lacksSuccessor)
+		s.restartWatch()
+	}
+}
+
+// catchesUp reports whether a node has cells that a hold has left behind, and the newest release is to take them first.
+func (s *State) catchesUp(n *node) bool {
+	return s.f.Newest.EndsHold && s.BeforeOrAtCanary() && n.Release < s.f.Record.Progress.LastCompleted() && !s.f.StaysBehind(n)
+}
+
+func (s *State) lacksSuccessor(n *node) bool {
+	succeeds := func(next *node) bool { return next.For == n.Name && s.f.IsNew(next) && !next.Gone() }
+	return !s.GoesFirst(n) || !s.f.Nodes.Any(succeeds)
 }
 
 func (s *State) passGroupStage() {
@@ -53,8 +75,21 @@ func (s *State) AwaitsGroup(group string) bool {
 	return s.beforeGroup() && s.f.Record.Spec.Rollout.HasStage(group) && !slices.Contains(s.GroupsPassed, group)
 }
 
-// GoesFirst reports whether a node is that of the group whose stage is next.
-func (s *State) GoesFirst(n *node) bool { return s.beforeGroup() && n.Group == s.group.Group }
+// GoesFirst reports whether a node has the cells of the group whose stage is next, or of one that catches up.
+func (s *State) GoesFirst(n *node) bool {
+	if !s.beforeGroup() {
+		return s.catchesUp(n)
+	}
+	return n.Group == s.group.Group || n.HasCellOf(s.group.Group) && s.f.Inseparable(n)
+}
+
+// offered returns, in order, those of a node's ranges that a step may take. A node that has groups' cells among others gives only some.
+func (s *State) offered(n *node) []keyspace.Range {
+	if !s.beforeGroup() {
+		return s.f.MayAdvance(n.Ranges)
+	}
+	return n.RangesOf(s.group.Group)
+}
 
 // StepsPastGroups counts the steps from the canary's first on.
 func (s *State) StepsPastGroups() int { return s.Steps - s.GroupSteps }
@@ -71,10 +106,9 @@ func (s *State) allowGroup(permits Permits) {
 // hasTurn reports whether groups and bakes let a node of an older release have a successor now.
 func (s *State) hasTurn(n *node) bool {
 	switch {
-	// Safeguard: a held group stays on its release.
-	case n.OnHold, s.f.StaysBehind(n), s.Bakes():
+	case n.OnHold && !s.f.Inseparable(n), s.f.StaysBehind(n), s.Bakes():
 		return false
-	case s.beforeGroup():
+	case s.beforeGroup(), s.group.catchingUp:
 		return s.GoesFirst(n) || s.group.leavesRoom && !n.Apart
 	// A group that was held for its safety is the canary only of a program that all other cells have.
 	case n.Apart && s.Allowance.StopAhead():
@@ -111,3 +145,8 @@ func (s *State) groupStops() (stops []fleet.Stop) {
 type groupFirst struct{ group string }
 
 func (r groupFirst) String() string { return fmt.Sprintf("the group %s goes first", r.group) }
+
+// catchUpFirst closes share_allowed.
+type catchUpFirst struct{}
+
+func (catchUpFirst) String() string { return "the cells that are no longer held go first" }

@@ -11,7 +11,7 @@ import (
 
 // runsNewest reports whether a node runs just what the newest release does, under an older number that it may now leave.
 func (s *State) runsNewest(n *node) bool {
-	return !s.Halted() && s.f.Record.Renumbers(n.Release, s.f.Newest)
+	return !s.Halted() && !n.OnHold && s.f.Record.Renumbers(n.Release, s.f.Newest)
 }
 
 // Stays reports whether a node is to take the newest release's number where it stands. One that will not is succeeded like any other.
@@ -23,7 +23,10 @@ func (s *State) Stays(n *node) bool {
 // LatestNumber returns the latest that a node's program and settings go by in the fleet. Its replacement takes that, and so may its peers.
 func (s *State) LatestNumber(n *node) int {
 	f := s.f
-	if s.runsNewest(n) {
+	switch {
+	case n.OnHold:
+		return n.Release
+	case s.runsNewest(n):
 		return f.Newest.Number
 	}
 	for _, r := range slices.Backward(f.Record.Releases) {

@@ -43,7 +43,7 @@ func (s *State) StandsAtStop() bool {
 		return s.group.reached
 	}
 	stop, ok := s.nextStop()
-	return ok && s.Ended.IsZero() && s.share > 0 && s.share >= s.shareAt(stop)
+	return ok && s.Ended.IsZero() && !s.group.catchingUp && s.share > 0 && s.share >= s.shareAt(stop)
 }
 
 // shareAt is the part of the key space that a release has at a stop. It leaves room for the largest range, or a
@@ -89,7 +89,10 @@ func (s *State) standAtStop() {
 func (s *State) watch(stop fleet.Stage) time.Duration {
 	last, at := s.Memo.Watch, Place{s.Release, s.Pardons, stop.Percent}
 	if s.beforeGroup() {
-		at.After = -1 - len(s.GroupsPassed)
+		at.After = -1
+	}
+	if last.Group != stop.Group {
+		last = Watch{}
 	}
 	here := fleet.Watched{Stop: stopName(stop), Pardons: s.Pardons, For: s.Watched.For}
 	if last.Counted == 0 && here == s.Watched {
@@ -99,11 +102,15 @@ func (s *State) watch(stop fleet.Stage) time.Duration {
 		last.Counted = s.f.Now
 	}
 	s.Memo.Watch, s.Watched = last.after(s.f, at, s.BeforeOrAtCanary() && !s.beforeGroup()), fleet.Watched{}
+	s.Memo.Watch.Group = stop.Group
 	if here.For = min(s.Memo.Watch.Stood.Truncate(timing.SaveWatch), stop.Watch); here.For > 0 && stop.Watch > timing.SaveWatch {
 		s.Watched = here
 	}
 	return s.Memo.Watch.Stood
 }
+
+// restartWatch is for a stop whose cells do not all have the release. The last of them is to be watched for as long as the first.
+func (s *State) restartWatch() { s.Memo.Watch, s.Watched = Watch{}, fleet.Watched{} }
 
 func (s *State) promoted(stop fleet.Stage) bool {
 	if stop.Group != "" {
@@ -131,7 +138,9 @@ type Place struct{ Release, Pardons, After int }
 
 // Watch times one wait. By the instant Counted, the release had been seen serving At that place for Stood.
 type Watch struct {
-	At             Place
+	At Place
+	// Group tells one group's stage from another's.
+	Group          string
 	Stood, Counted time.Duration
 }
 

@@ -108,15 +108,7 @@ func (m Maker) gathering(h home, own *node, givers diagnose.Nodes) Step {
 	}
 	transfers := make([]fleet.Transfer, len(givers))
 	for i, n := range givers {
-		t := fleet.Transfer{From: n.Name, To: own.Name}
-		for _, c := range n.Named {
-			if c.Group == h.group {
-				t.Ranges = append(t.Ranges, c.Range)
-			}
-		}
-		slices.Sort(t.Ranges)
-		t.Ranges = slices.Compact(t.Ranges)
-		transfers[i] = t
+		transfers[i] = fleet.Transfer{From: n.Name, To: own.Name, Ranges: n.RangesOf(h.group)}
 	}
 	return m.step(fleet.ForGroup, why, transfers...)
 }

@@ -102,7 +102,7 @@ func (m Maker) newcomer(goal Goal) (need place.Need, gives func(*node) bool) {
 	// A rollout that is under way takes the new nodes as its own, so that no cell moves twice. But a new node has
 	// cells from many others, so not if those must be rehearsed, or would be more than a step may move.
 	if sample := f.Holders.Find(f.IsNew); sample != nil && roll.Rehearsal.Sampling == nil && roll.Allowance.Fits(1/float64(size.Nodes)) {
-		rolls := func(n *node) bool { return roll.Rolls(n) && !m.Rehearser.NeedsCells(n, sample) }
+		rolls := func(n *node) bool { return roll.Rolls(n) && !n.OnHold && !m.Rehearser.NeedsCells(n, sample) }
 		if f.Holders.Any(rolls) {
 			need.Release = f.Newest.Number
 			return need, rolls

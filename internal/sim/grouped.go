@@ -22,7 +22,10 @@ type team struct {
 func runGrouped(s *simulation) error { return runTeam(s, team.act) }
 
 // runHeld is runGrouped with more holds, and with all that could take a held group along: rollbacks that are undone, programs that stop starting, and lost nodes.
-func runHeld(s *simulation) error { return runTeam(s, team.tryHolds) }
+func runHeld(s *simulation) error {
+	s.set(func() { s.spoil = map[string]string{} })
+	return runTeam(s, team.tryHolds)
+}
 
 func runTeam(s *simulation, act func(team)) error {
 	s.set(func() { s.rate = 50 })
@@ -55,7 +58,6 @@ func runTeam(s *simulation, act func(team)) error {
 		c.promote()
 		s.groups.believe(c.leadersStatus)
 	}
-	s.set(func() { s.spoil = nil })
 	s.setWeather(calm)
 	s.Run(longestFault)
 	client.Kill()
@@ -121,7 +123,7 @@ func (c team) tryHolds() {
 		c.change("rollback", func(f fleet.Fleet) (fleet.Fleet, error) { return f.Rollback(to, c.wall()) })
 	case 3:
 		if n != nil {
-			c.set(func() { c.spoil = map[string]string{n.digest: abort} })
+			c.set(func() { c.spoil[n.digest] = abort })
 			n.kill()
 			c.release(fmt.Sprint("fix", c.Now()))
 		}

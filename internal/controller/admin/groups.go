@@ -24,19 +24,42 @@ func (s *server) mountGroups() {
 	})
 }
 
-// AwaitCatchUp returns the release that is to reach a group whose hold has ended, once there is one. It returns zero if the group is on the newest.
-func (c *Client) AwaitCatchUp(ctx context.Context, r Receipt, group string) (release int, err error) {
-	err = c.Watch(ctx, StatusQuery{Ref: Ref{r.Fleet}, Pin: Pin{r.ID}, Brief: true}, func(status fleet.Status) (bool, error) {
+// watchGroup is Watch for one group of a receipt's fleet.
+func (c *Client) watchGroup(ctx context.Context, r Receipt, group string, see func(fleet.Status, fleet.GroupStatus) (done bool, err error)) error {
+	err := c.Watch(ctx, StatusQuery{Ref: Ref{r.Fleet}, Pin: Pin{r.ID}, Brief: true}, func(status fleet.Status) (bool, error) {
 		i := slices.IndexFunc(status.Groups, func(g fleet.GroupStatus) bool { return g.Name == group })
+		if i < 0 {
+			return true, EndingSuperseded.Because(fmt.Errorf("the group %s has been removed", group))
+		}
+		return see(status, status.Groups[i])
+	})
+	return unlessDeleted(err, r.Fleet)
+}
+
+// AwaitHold returns once a hold is in force: no order from before it can still move the group's cells. It returns the last that it has seen of the group.
+func (c *Client) AwaitHold(ctx context.Context, r Receipt, group string) (last fleet.GroupStatus, err error) {
+	err = c.watchGroup(ctx, r, group, func(_ fleet.Status, g fleet.GroupStatus) (bool, error) {
+		if last = g; g.Hold == nil {
+			return true, EndingSuperseded.Because(fmt.Errorf("the hold on the group %s has already ended", group))
+		}
+		return g.HoldAwaits == "", nil
+	})
+	return last, err
+}
+
+// AwaitCatchUp returns once a group whose hold has ended is on the newest release, or that release has stopped short of the group.
+// It returns the release whose end is then to be awaited, or zero if that is over.
+func (c *Client) AwaitCatchUp(ctx context.Context, r Receipt, group string) (release int, err error) {
+	err = c.watchGroup(ctx, r, group, func(status fleet.Status, g fleet.GroupStatus) (bool, error) {
+		arrived := g.Cells == 0 || slices.Equal(g.Releases, []int{status.Release})
 		switch {
-		case i < 0 || status.Groups[i].Hold != nil:
-			return true, EndingSuperseded.Because(fmt.Errorf("the group %s has been removed, or is held again", group))
-		case !status.Done || status.Verdict != "":
+		case g.Hold != nil:
+			return true, EndingSuperseded.Because(fmt.Errorf("the group %s is held again", group))
+		case status.Verdict != "", status.AwaitsAcceptance, arrived && !status.Done:
 			release = status.Release
 			return true, nil
 		}
-		g := status.Groups[i]
-		return g.Cells == 0 || slices.Equal(g.Releases, []int{status.Release}), nil
+		return arrived, nil
 	})
-	return release, unlessDeleted(err, r.Fleet)
+	return release, err
 }

@@ -43,7 +43,7 @@ So on that machine the target is met only just, and only when its load is lower.
 | The module does not claim its own tables, so a restore and a comparison took their layout for the app's data. | Both read the virtual table's rows. |
 | With `quantizer: "bq"` and `distance: "cos"`, a search found nothing, and `integrity_check` failed on a fresh index. | It is refused: see below. |
 
-Savepoints needed nothing: `TestVectorSearchFindsWhatAScanDoes` undoes inserts, deletions and rebuilds at random, in five kinds of index on one connection.
+[More was needed](pending-vectors.md) for the entries that an index holds in memory. Savepoints needed nothing: `TestVectorSearchFindsWhatAScanDoes` undoes inserts, deletions and rebuilds at random, in five kinds of index on one connection.
 
 **Cleaning.** A rebuild would take 20 s in one transaction. Zeroing the entries would need four layouts of codes, and those of the columns. Instead a step overstates a list's count of deleted entries, and updates one live row to itself,
 so that `vec1` compacts the list. That relies on the list's 12 bytes of header, and a test fails if they change.

@@ -29,8 +29,8 @@ type conn struct {
 	layout *layout
 	// relocatable says that SQLite has the relocatableVersion.
 	relocatable bool
-	// hasVectors is from loadVectors.
-	hasVectors bool
+	// vectors is from loadVectors, or nil.
+	vectors *guardedVectors
 	// virtualQuery is the one of runOnVirtual that system has.
 	virtualQuery string
 	// The two caches are apart because a statement is authorized only when it is compiled.
@@ -108,9 +108,17 @@ func (c *conn) totalChanges(ctx sqlite3.Context, _ ...sqlite3.Value) {
 	ctx.ResultInt64(c.raw.TotalChanges() - c.session.changesBefore - c.session.run.ownRows)
 }
 
-// changesSince counts the rows that the last statement changed, unless that was before total was read.
+// statementRows counts the rows that the connection's statements have changed, without those that vector tables write unseen.
+func (c *conn) statementRows() int64 {
+	if c.vectors == nil {
+		return c.raw.TotalChanges()
+	}
+	return c.raw.TotalChanges() - c.vectors.unseenRows
+}
+
+// changesSince counts the rows that the last statement changed, unless that was before statementRows returned total.
 func (c *conn) changesSince(total int64) int64 {
-	if c.raw.TotalChanges() == total {
+	if c.statementRows() == total {
 		return 0
 	}
 	return c.raw.Changes()

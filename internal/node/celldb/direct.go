@@ -73,7 +73,7 @@ func (r *Rows) Read(each func(row []any) (more bool)) (ended bool, _ error) {
 		return true, nil
 	}
 	err := r.statement.access.use(func(c *conn) error {
-		before := c.raw.TotalChanges()
+		before := c.statementRows()
 		err := r.loan.rows.nextStored(r.row)
 		for ; err == nil; err = r.loan.rows.nextStored(r.row) {
 			if !each(r.row) {
@@ -82,7 +82,7 @@ func (r *Rows) Read(each func(row []any) (more bool)) (ended bool, _ error) {
 			}
 		}
 		stopping := r.stop(c)
-		r.writes = r.writes && (r.hasPaused || c.policy.appDDL || c.raw.TotalChanges() != before)
+		r.writes = r.writes && (r.hasPaused || c.policy.appDDL || c.statementRows() != before)
 		if !errors.Is(err, io.EOF) {
 			return err
 		}

@@ -10,7 +10,6 @@ import (
 	"strings"
 
 	"github.com/ncruces/go-sqlite3"
-	"github.com/ncruces/go-sqlite3/ext/vec1"
 )
 
 // This file has what Sluice knows of vec1, SQLite's vector search. See journal/vector-search.md.
@@ -44,7 +43,7 @@ func isUnsound(model []byte) bool {
 
 // checkModels fails a session that has given a table an unsound model, wherever that was trained. It needs mu.
 func (s *Session) checkModels(c *conn) error {
-	if !c.policy.wroteModel || !c.hasVectors {
+	if !c.policy.wroteModel || c.vectors == nil {
 		return nil
 	}
 	c.policy.restricted = false
@@ -61,17 +60,16 @@ func (s *Session) checkModels(c *conn) error {
 }
 
 // loadVectors gives the connection the module, which only apps that name it pay for.
-func (c *conn) loadVectors() error {
-	if c.hasVectors {
-		return nil
+func (c *conn) loadVectors() (err error) {
+	if c.vectors == nil {
+		c.vectors, err = registerVectors(c)
 	}
-	c.hasVectors = true
-	return vec1.Register(c.raw)
+	return err
 }
 
 // loadVectorsFor precedes the compiling of any SQL that is not Sluice's own.
 func (c *conn) loadVectorsFor(text string) error {
-	if c.hasVectors || !mentions(text, vectorModule) {
+	if c.vectors != nil || !mentions(text, vectorModule) {
 		return nil
 	}
 	return c.loadVectors()
@@ -87,7 +85,7 @@ func hasVectorTable(rows []schemaRow) bool {
 
 // vectorTables lists the cell's. SQLite takes the tables in which they keep their data for the app's own.
 func (c *conn) vectorTables() (names []string, err error) {
-	if !c.hasVectors {
+	if c.vectors == nil {
 		return nil, nil
 	}
 	err = c.run(`SELECT name FROM sqlite_schema AS v WHERE type = 'table' AND rootpage = 0 AND sql LIKE '%USING%vec1%'
@@ -133,10 +131,10 @@ func (c *conn) showVectorsByRows(all Columns) error {
 
 // flushVectors has vector tables write the entries of their indexes that they hold in memory.
 func (c *conn) flushVectors() error {
-	if tables, err := c.vectorTables(); len(tables) == 0 {
-		return err
+	if c.vectors == nil || c.vectors.flush() == resultOK {
+		return nil
 	}
-	return c.flushVirtualTables()
+	return errTornVectors
 }
 
 // A list of an index begins with its flags, its number of entries and how many of those are deleted, as big-endian words. Their rowids follow.

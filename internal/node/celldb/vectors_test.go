@@ -170,7 +170,7 @@ func TestOnlyWhoNamesVec1LoadsIt(t *testing.T) {
 	plain.run(p, `INSERT INTO t (v) VALUES (1)`)
 	plain.run(p, `SELECT * FROM t`)
 	for _, c := range p.idle {
-		if c.hasVectors {
+		if c.vectors != nil {
 			t.Error("a connection has the module")
 		}
 	}

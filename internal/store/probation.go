@@ -62,10 +62,17 @@ func (s *server) beginProbation(r roll, vouched bool) {
 	}()
 }
 
+// witnessOf returns the witness that has made a request, if one has. Anyone with the root key may read a witness's object, and knows nothing.
+func witnessOf(r *request) (witness string, isOwnCall bool) {
+	_, witness, _ = strings.Cut(r.key, wire.WitnessPrefix)
+	isMarked := r.Header[wire.WitnessHeader] != nil || r.Header[wire.NewWitnessHeader] != nil
+	return witness, isMarked && witness != "" && r.who == root
+}
+
 // hear is given each request whose position the store has reached.
 func (p *probation) hear(r *request) {
-	_, witness, isWitness := strings.Cut(r.key, wire.WitnessPrefix)
-	if !isWitness || witness == "" || r.who != root {
+	witness, isOwnCall := witnessOf(r)
+	if !isOwnCall {
 		return
 	}
 	p.mu.Lock()

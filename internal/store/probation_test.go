@@ -3,6 +3,8 @@ package store_test
 import (
 	"context"
 	"errors"
+	"fmt"
+	"math/rand/v2"
 	"net/http"
 	"os"
 	"path/filepath"
@@ -199,4 +201,32 @@ func TestAnAcceptedStoreRefusesItsEarlierClientsAndNobodyElse(t *testing.T) {
 	w.restart(accepted)
 	wantError(t, "a write", w.write(later), bucket.ErrBehind)
 	wantError(t, "a new client", w.write(storetest.Open(t, w.root)), bucket.ErrBehind)
+}
+
+// The reader has the root key, and in some runs a position that the older copy has reached.
+func TestNoReaderOfTheBucketVouchesForAnOlderStore(t *testing.T) {
+	t.Parallel()
+	for seed := range uint64(4) {
+		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+			t.Parallel()
+			w, random := newWatched(t), rand.New(rand.NewPCG(seed, 0))
+			reader := storetest.Open(t, w.root)
+			if seed%2 == 0 {
+				wantError(t, "a write", w.write(reader), nil)
+			}
+			w.restart(w.restart(w.server.Dir))
+			listed := testkit.Must(reader.List(t.Context(), "", ""))
+			for range 30 * len(listed) {
+				switch key := listed[random.IntN(len(listed))].Key; random.IntN(3) {
+				case 0:
+					testkit.Must(reader.Get(t.Context(), key))
+				case 1:
+					testkit.Must(reader.Open(t.Context(), key, 0, -1)).Close()
+				default:
+					testkit.Must(reader.List(t.Context(), key, ""))
+				}
+			}
+			w.wantAwaited("a", "b")
+		})
+	}
 }

@@ -37,8 +37,8 @@ type endpoint struct {
 	tigris      bool
 	// skew is how far the store's clock was ahead, when it last refused a signature.
 	skew atomic.Int64
-	// witness, unless nil, is sent in wire.WitnessHeader.
-	witness atomic.Pointer[string]
+	// witness, unless nil, has the header that marks a witness's requests.
+	witness atomic.Pointer[witnessMark]
 
 	mu sync.Mutex
 	// seen stays zero on a store other than Sluice's own.
@@ -149,8 +149,8 @@ func (e *endpoint) do(request *http.Request, via class) (*http.Response, error) 
 	if seen := e.position(); seen.Commit != 0 {
 		request.Header.Set(wire.PositionHeader, seen.String())
 	}
-	if name := e.witness.Load(); name != nil {
-		request.Header.Set(wire.WitnessHeader, *name)
+	if mark := e.witness.Load(); mark != nil {
+		request.Header.Set(mark.header, mark.controller)
 	}
 	if e.tigris {
 		request.Header.Set(tigrisConsistent, "true")

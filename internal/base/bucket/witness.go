@@ -76,6 +76,7 @@ func OpenWitness(ctx context.Context, c Config, config WitnessConfig) (*Witness,
 	}
 	w := &Witness{client: client, config: config, awaited: config.Worth, unmarked: len(client.endpoints) > 1}
 	w.last = testimony{Format: witnessFormat, Name: rand.Text(), Since: config.Since}
+	w.markRequests(wire.NewWitnessHeader)
 	if err := w.load(); err != nil {
 		return nil, err
 	}
@@ -169,6 +170,7 @@ func (w *Witness) load() error {
 	for i, position := range saved.Positions {
 		w.client.endpoints[i].observe(position)
 	}
+	w.markRequests(wire.WitnessHeader)
 	return nil
 }
 
@@ -200,10 +202,17 @@ func (w *Witness) advance(ctx context.Context) error {
 		return err
 	}
 	// Only now may a store count on this witness for its next start.
-	for _, e := range w.client.endpoints {
-		e.witness.Store(&w.config.Controller)
-	}
+	w.markRequests(wire.WitnessHeader)
 	return nil
+}
+
+// witnessMark is a header of a witness's requests.
+type witnessMark struct{ header, controller string }
+
+func (w *Witness) markRequests(header string) {
+	for _, e := range w.client.endpoints {
+		e.witness.Store(&witnessMark{header, w.config.Controller})
+	}
 }
 
 // raise swaps the next count into the store. A delayed swap cannot lower it again.

@@ -14,6 +14,9 @@ const PositionHeader = "Sluice-Store-Position"
 // WitnessHeader has the name of the controller whose witness makes a request, once that witness has a file on its disk.
 const WitnessHeader = "Sluice-Witness"
 
+// NewWitnessHeader takes its place until then. A request with neither is not a witness's, whatever key it names.
+const NewWitnessHeader = "Sluice-New-Witness"
+
 // Multiplexing, in a reply's Upgrade header, says that the same port speaks HTTP/2.
 const Multiplexing = "HTTP/2.0"
 

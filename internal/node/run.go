@@ -179,19 +179,13 @@ func (n *Node) Mount(mux *http.ServeMux) {
 	registry.MustRegister(collector{n})
 	telemetry.Mount(mux, withApp{registry, n.Kernel.Runtime, func() string { return n.Kernel.Stamp().Release }})
 	n.links = link.Mount(mux, n, link.Limits{BodyBytes: max(n.Kernel.Limits.BodyBytes, delivery.MaxParcelBytes), MemoryBytes: n.Kernel.Limits.SharedBytes() / 4})
-	n.links.OnPause, n.links.Renew, n.links.TooLarge = n.doubt, n.renew, n.Admission.TooLarge
+	n.links.OnPause, n.links.Renew, n.links.TooLarge = n.doubt, n.Renew, n.Admission.TooLarge
 }
 
-// doubt and renew are for a machine whose clocks may have stood still. That holds for the nodes there which this one asks, too.
+// doubt is for a machine whose clocks may have stood still.
 func (n *Node) doubt(lost time.Duration) {
 	n.Kernel.Calendar.Lost(lost)
-	n.Questions.Doubt()
 	n.Doubt()
-}
-
-func (n *Node) renew(ctx context.Context) error {
-	n.Questions.Doubt()
-	return n.Renew(ctx)
 }
 
 // checkEpoch refuses a deposed leader.

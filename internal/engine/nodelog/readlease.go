@@ -154,8 +154,13 @@ func (w *Writer) IsStrict() bool {
 }
 
 // RenewLease waits until a batch that has not been sent yet is saved. Unlike EndLease, it leaves the lease to other readers meanwhile.
+// A strict writer uses no lease, so it returns at once.
 func (w *Writer) RenewLease(ctx context.Context) error {
 	w.mu.Lock()
+	if w.strict {
+		w.mu.Unlock()
+		return nil
+	}
 	b := w.openBatch()
 	w.mu.Unlock()
 	return w.await(ctx, b)

@@ -328,3 +328,19 @@ func TestAnAnswerStandsInOnlyWhereThatIsUnambiguous(t *testing.T) {
 		t.Error("a question that has come again is still taken to vary")
 	}
 }
+
+// The node's lease has time left by its own clocks, as after a pause that stopped them. Only the store could tell that it has been replaced.
+func TestAQuestionToItsOwnNodeIsNotAnsweredOnTheLease(t *testing.T) {
+	InWorld(t, player(), func(t *testing.T, w *World) {
+		w.Expect(w.Script("b", add), "200")
+		w.Store.Stalled.Store(true)
+		answered := make(chan question.Answer, 1)
+		go func() { answered <- Must(w.Questions.Put(t.Context(), question.Question{From: "a", To: "b", Payload: []byte(read)})) }()
+		if time.Sleep(100 * time.Millisecond); len(answered) > 0 {
+			t.Error("it was answered without the store")
+		}
+		if w.Store.Stalled.Store(false); string((<-answered).Data) != "1" {
+			t.Error("the answer is wrong")
+		}
+	})
+}

@@ -32,22 +32,20 @@ type Service struct {
 
 	// Answered and Unanswered count the questions that the node has put.
 	Answered, Unanswered atomic.Uint64
-	doubts               atomic.Int64
 }
 
 // Connect sets Relay, which works for the view's life. The view and the credentials are those of the node's own fleet, so no question can leave that.
 func (s *Service) Connect(view *routes.View, nodes rpc.Credentials) {
 	others := courier.New(view, nodes, func(link.Outcome) {})
-	others.SetDoubt(func() time.Duration { return time.Duration(s.doubts.Load()) })
+	// No other machine's clock meets a question that stays on this one, whose own may have stood still. So each brings a new doubt.
+	var doubts atomic.Int64
+	others.SetDoubt(func() time.Duration { return time.Duration(doubts.Add(1)) })
 	patience := courier.Patience{Hold: courier.HoldTime, Total: courier.HoldTime, Losses: courier.MaxLosses}
 	s.Relay = func(ctx context.Context, r *link.Request, moved *engine.MovedError) *link.Response {
 		view.Learn(moved.Routes)
 		return others.Deliver(ctx, r, patience, func(context.Context, int64) error { return nil })
 	}
 }
-
-// Doubt says that the machine's clocks may have stood still. Its other nodes then renew their leases before they answer this one.
-func (s *Service) Doubt() { s.doubts.Add(1) }
 
 // Put is the [Source] of the live kernel.
 func (s *Service) Put(ctx context.Context, q Question) (Answer, error) {
@@ -84,7 +82,10 @@ func (s *Service) receiveOwn(ctx context.Context, r *link.Request) (*link.Respon
 	done := make(chan error, 1)
 	go func() {
 		var err error
-		response, err = s.Receive(ctx, r)
+		if response, err = s.Receive(ctx, r); err == nil {
+			// The read lease is no proof here, since only another machine could show that this one's clocks have stood still.
+			err = kernel.ProveUnfenced(ctx, s.Kernel.Engine)
+		}
 		done <- err
 	}()
 	select {

@@ -111,7 +111,7 @@ func (q *Attempt) remember(c *kernel.Call, before past, a reply.Answer, effect b
 			name = append(name, onwardMark...)
 		}
 		a.LeadsOn = effect && isRedirect(e.status) && !isFetch(q.Method)
-		a.RequestID, a.Digest, a.Written = q.ID, q.key.digests.encode(), max(time.Now().Unix(), q.SenderWall.Unix())
+		a.RequestID, a.Digest, a.Written = q.ID, q.key.digests.encode(), max(time.Now().Unix(), q.SenderWall.Unix(), q.program.Calendar.Now().Unix())
 	}
 	// A retry's record must stop the attempts that are still on their way.
 	a.Disposable = !effect && a.Status < http.StatusBadRequest && !q.Retried
@@ -239,7 +239,7 @@ func (q *Attempt) mayBeLost(c *kernel.Call) (lost bool, err error) {
 }
 
 // overslept reports whether a preview has slept past the end of a key. An attempt of the same request is never so old.
-// A record has the later of the node's time and the gateway's, and both must say that it is old. So must the cluster's clock, without its jumps.
+// A record has the latest of the node's time, the gateway's and the cluster's, and all three must say that it is old. The cluster's jumps do not count.
 func (q *Attempt) overslept(a reply.Answer) bool {
 	now := q.program.Calendar.Present()
 	end := now.Jumps.After(time.Unix(a.Written, 0), previewKeyLifetime)

@@ -335,6 +335,28 @@ func TestOneWrongClockEndsNoKeyOfAPreview(t *testing.T) {
 	}
 }
 
+// The node and the gateway share a machine, whose clock is behind until it is set right.
+func TestOneSlowMachineEndsNoKeyOfAPreview(t *testing.T) {
+	testkit.Slow(t)
+	const off = 2 * time.Hour
+	synctest.Test(t, func(t *testing.T) {
+		w := NewWorld(t, Counter(nil))
+		skipped := skippable(w, func(c *launch.Config) { c.Confined = true })
+		send := func() {
+			r := Keyed(w.Request("a", "/"), "job")
+			r.SenderWall = time.Now()
+			w.Expect(r, "200 n=1.")
+		}
+		w.Kernel.Calendar.Follow(clock.Reading{At: time.Now().Add(off)})
+		send()
+		skipped.Add(-int64(off))
+		time.Sleep(off)
+		w.Kernel.Calendar = clock.Local()
+		w.Kernel.Calendar.Follow(clock.Reading{At: time.Now()})
+		send()
+	})
+}
+
 func TestAJumpOfAllClocksEndsNoKeyOfAPreview(t *testing.T) {
 	testkit.Slow(t)
 	synctest.Test(t, func(t *testing.T) {

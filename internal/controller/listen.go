@@ -234,6 +234,8 @@ type leaseRead struct {
 	span  keyspace.Range
 	found []lease.Record
 	err   error
+	// unreadable has those of the holders whose records are missing or corrupt.
+	unreadable []string
 }
 
 // readLeases looks up ranges that nobody reports. It takes in their leases together, so that one order can recover
@@ -245,7 +247,7 @@ func (r *runner) readLeases(ranges []keyspace.Range) {
 		reader := lease.NewReader(r.data)
 		_ = each(ranges, parallelReads, func(span keyspace.Range) error { // Each failure is kept with its range.
 			found, err := r.leaves(reader, span)
-			reads <- leaseRead{span, found, err}
+			reads <- leaseRead{span, found, err, reader.Unreadable(found)}
 			return nil
 		})
 		all.Ring()
@@ -255,7 +257,7 @@ func (r *runner) readLeases(ranges []keyspace.Range) {
 			stuck := len(reads) == 0
 			for ; len(reads) > 0; left-- {
 				read := <-reads
-				r.known.Leased(read.span, read.found, read.err)
+				r.known.Leased(read.span, read.found, read.err, read.unreadable...)
 			}
 			if i := slices.IndexFunc(ranges, r.known.Reading); stuck && i >= 0 {
 				r.known.Trouble, r.known.TroubleAt = "the store does not give "+lease.Key(ranges[i]), r.known.Now

@@ -144,7 +144,7 @@ func (l *ledger) reported(n *Node, held []control.Held, due time.Duration) []lea
 }
 
 // leased takes in a lease that was read, unless a report has overtaken it. holder finds the node that it names.
-func (l *ledger) leased(found lease.Lease, due time.Duration, holder func(lease.Node) *Node) {
+func (l *ledger) leased(found lease.Lease, holderUnreadable bool, due time.Duration, holder func(lease.Node) *Node) {
 	at := l.reach(found.Range, due)
 	switch _, wanted := l.unknown[found.Range]; {
 	case !wanted:
@@ -155,6 +155,8 @@ func (l *ledger) leased(found lease.Lease, due time.Duration, holder func(lease.
 	case found.Epoch >= at.epoch:
 		l.clear(found.Range).epoch = found.Epoch
 		l.unheld[found.Range] = found.Floor
+	case found.Epoch+1 < at.asked && holderUnreadable:
+		l.damaged[found.Range] = fmt.Sprintf("%v: %s is missing or corrupt, and says to whom %s has passed", record.ErrDamaged, lease.NodeKey(found.Holder.Name), lease.Key(found.Range))
 	case found.Epoch+1 < at.asked:
 		l.damaged[found.Range] = fmt.Sprintf("%v: %s is an older copy: it has epoch %d, and had reached %d", record.ErrDamaged, lease.Key(found.Range), found.Epoch, at.asked)
 	}
@@ -261,13 +263,14 @@ func (o *Fleet) Reading(r keyspace.Range) bool { return o.ledger.reading[r] }
 func (o *Fleet) Reads() int { return len(o.ledger.reading) }
 
 // Leased takes in the outcome of reading a range's leases. They may name nodes that no host knows.
-func (o *Fleet) Leased(r keyspace.Range, found []lease.Record, err error) {
+// Unreadable is as lease.Reader gives it.
+func (o *Fleet) Leased(r keyspace.Range, found []lease.Record, err error, unreadable ...string) {
 	delete(o.ledger.reading, r)
 	if _, wanted := o.ledger.unknown[r]; wanted && errors.Is(err, record.ErrDamaged) {
 		o.ledger.damaged[r] = err.Error()
 	}
 	for _, leaf := range found {
-		o.ledger.leased(leaf.Value, o.Now, o.know)
+		o.ledger.leased(leaf.Value, slices.Contains(unreadable, leaf.Value.Holder.Name), o.Now, o.know)
 		if n := o.Node(leaf.Value.Holder.Name); n != nil {
 			o.judgeExit(n)
 		}

@@ -31,7 +31,7 @@ func TestLedgerAccountsForEachHashOnce(t *testing.T) {
 			"doubt":  func(t *rapid.T) { l.doubtUnserved([]keyspace.Range{span.Draw(t, "range")}, 0) },
 			"lease": func(t *rapid.T) {
 				h, holder := held.Draw(t, "lease"), lease.Node{Name: rapid.SampledFrom([]string{"", "n"}).Draw(t, "holder")}
-				l.leased(lease.Lease{Range: h.Range, Epoch: h.Epoch, Holder: holder}, 0, func(lease.Node) *Node { return someNode(t) })
+				l.leased(lease.Lease{Range: h.Range, Epoch: h.Epoch, Holder: holder}, false, 0, func(lease.Node) *Node { return someNode(t) })
 			},
 			"": func(t *rapid.T) {
 				unheld := slices.Collect(maps.Keys(l.describe().Unheld))
@@ -57,7 +57,7 @@ func TestAGiverAnswersForALeaseThatLagsItsMark(t *testing.T) {
 	giver, heir := &Node{serves: map[keyspace.Range]bool{}}, &Node{serves: map[keyspace.Range]bool{}}
 	l.reported(heir, []control.Held{{Range: keyspace.Root, Epoch: 5}}, 0)
 	l.doubt(keyspace.Root, 0)
-	l.leased(lease.Lease{Range: keyspace.Root, Epoch: 4, Holder: lease.Node{Name: "giver"}}, 0, func(lease.Node) *Node { return giver })
+	l.leased(lease.Lease{Range: keyspace.Root, Epoch: 4, Holder: lease.Node{Name: "giver"}}, false, 0, func(lease.Node) *Node { return giver })
 	if unknown := l.describe().Unknown; unknown > 0 || giver.Share != 1 {
 		t.Errorf("%d ranges are unknown, and the giver answers for %v of the key space", unknown, giver.Share)
 	}

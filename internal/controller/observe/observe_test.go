@@ -152,7 +152,7 @@ func TestOnlyANodeThatServesShowsThatItsReleaseLags(t *testing.T) {
 	for name, serves := range map[string]bool{"it serves a range": true, "its lease only names it still": false} {
 		o := newFleet()
 		n, storage := o.list("a", 1, host.Process{}), control.Storage{LogLag: timing.Lag}
-		o.ledger.leased(lease.Lease{Range: keyspace.Root, Epoch: 1, Holder: n.Node}, 0, func(lease.Node) *Node { return n })
+		o.ledger.leased(lease.Lease{Range: keyspace.Root, Epoch: 1, Holder: n.Node}, false, 0, func(lease.Node) *Node { return n })
 		if o.ledger.describe(); serves {
 			storage.Ranges = []control.Held{{Range: keyspace.Root, Epoch: 1}}
 		}

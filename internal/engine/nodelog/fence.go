@@ -216,7 +216,7 @@ func (l *EndedLog) Finish(ctx context.Context) (*Remains, error) {
 func stopTrimming(ctx context.Context, s record.Store, node string) (record.Record[State], error) {
 	state, err := record.Read[State](ctx, s, StateKey(node))
 	if errors.Is(err, bucket.ErrNotFound) {
-		return state, fmt.Errorf("%s: %w", node, ErrNoLog)
+		return state, fmt.Errorf("%s: %w", StateKey(node), ErrNoLog)
 	}
 	// Safeguard: closing the lanes of the frozen record.
 	for err == nil && state.Value.Phase == Open {

@@ -19,7 +19,7 @@ func cappedStore(t *testing.T, keys int, key func(int) string, data string) reco
 			t.Fatal(err)
 		}
 	}
-	return record.Store{Bucket: bucket.CapListings(objects, bucket.Cap{Keys: 5000}), Clock: clock.System()}
+	return record.Store{Bucket: bucket.Capped(objects, bucket.Cap{Keys: 5000}), Clock: clock.System()}
 }
 
 func TestASurveySeesPastTheCapOnListings(t *testing.T) {

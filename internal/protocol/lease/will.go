@@ -25,7 +25,7 @@ const CarriedSlot = 0
 // MostWills is the most by which a stored lease may lag. Each costs a reader one round trip.
 const MostWills = 16
 
-// MostWilled is the most ranges in a will. The roles refuse a record of over cluster.DataCap, and could then resolve none of its leases.
+// MostWilled is the most ranges in a will. Roles of protocol 7 refuse a record of over cluster.DataCap, and could then resolve none of its leases.
 const MostWilled = 1 << 14
 
 // NodeKey is where a node's record is stored.
@@ -119,6 +119,9 @@ func NewReader(s record.Store) *Reader { return &Reader{store: s, wills: map[str
 func (r *Reader) resolve(ctx context.Context, found Record) (Record, error) {
 	for found.Value.Holder.Name != "" && !found.Value.Split {
 		will, err := r.willOf(ctx, found.Value.Holder.Name)
+		if isUnreadable(err) { // The lease stays the node's own, and its fencer refuses it as damaged.
+			return found, nil
+		}
 		if err != nil || !will.Ends(found.Value) {
 			return found, err
 		}
@@ -127,6 +130,26 @@ func (r *Reader) resolve(ctx context.Context, found Record) (Record, error) {
 		}
 	}
 	return found, nil
+}
+
+func isUnreadable(err error) bool {
+	return errors.Is(err, bucket.ErrNotFound) || errors.Is(err, record.ErrDamaged)
+}
+
+// Unreadable returns the holders of some leases, which r has read, whose records are missing or corrupt. Each may have made a will.
+func (r *Reader) Unreadable(found []Record) (nodes []string) {
+	for _, l := range found {
+		r.mu.Lock()
+		read := r.wills[l.Value.Holder.Name]
+		r.mu.Unlock()
+		if read == nil {
+			continue
+		}
+		if <-read.done; isUnreadable(read.err) {
+			nodes = append(nodes, l.Value.Holder.Name)
+		}
+	}
+	return nodes
 }
 
 func (r *Reader) willOf(ctx context.Context, node string) (*Will, error) {
@@ -145,14 +168,10 @@ func (r *Reader) willOf(ctx context.Context, node string) (*Will, error) {
 	return read.will, read.err
 }
 
-// ReadWill returns nil if a node has made none. So it does if the node's record is missing or corrupt:
-// the node's leases then stay its own, and its fencer refuses them as damaged.
+// ReadWill returns nil if a node has made none.
 func ReadWill(ctx context.Context, s record.Store, node string) (*Will, error) {
 	found, err := record.Read[struct {
 		Will *Will `json:"will"`
 	}](ctx, s, NodeKey(node))
-	if errors.Is(err, bucket.ErrNotFound) || errors.Is(err, record.ErrDamaged) {
-		return nil, nil //nolint:nilnil // No will is no failure.
-	}
 	return found.Value.Will, err
 }

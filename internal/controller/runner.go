@@ -10,7 +10,6 @@ import (
 	"sluice.dev/sluice/internal/protocol/keyspace"
 	"sluice.dev/sluice/internal/protocol/lease"
 
-	"sluice.dev/sluice/internal/base/bucket"
 	"sluice.dev/sluice/internal/base/clock"
 	"sluice.dev/sluice/internal/base/record"
 	"sluice.dev/sluice/internal/controller/autoscale"
@@ -21,7 +20,6 @@ import (
 	"sluice.dev/sluice/internal/controller/timing"
 	"sluice.dev/sluice/internal/controller/trace"
 	"sluice.dev/sluice/internal/engine/nodelog"
-	"sluice.dev/sluice/internal/protocol/cluster"
 	"sluice.dev/sluice/internal/protocol/fleet"
 )
 
@@ -78,7 +76,7 @@ type runner struct {
 func newRunner(t *term, name string, f fleet.Fleet) *runner {
 	r := &runner{
 		term: t, name: name, id: f.ID, wake: clock.NewBell(), board: board{changed: make(chan struct{})},
-		data:  record.Store{Bucket: bucket.Within(t.store.Bucket, cluster.DataPrefix(f.ID)), Clock: t.store.Clock}.InBulk(),
+		data:  f.Data(t.store).InBulk(),
 		links: map[*observe.Node]*link{}, watching: map[*observe.Node]bool{}, relays: map[uint64][]string{}, trying: make(chan struct{}, 1),
 	}
 	if f.Parent != "" {

@@ -46,7 +46,7 @@ func (s *script) expectBusyLanes() *listingCost {
 	s.t.Helper()
 	limit := cluster.DataCap()
 	limit.Prefix = ""
-	cost := &listingCost{Bucket: bucket.CapListings(s.truth().Bucket, limit)}
+	cost := &listingCost{Bucket: bucket.Capped(s.truth().Bucket, limit)}
 	found, err := nodelog.BusyLanes(context.Background(), record.Store{Bucket: cost, Clock: s.store})
 	s.must(err)
 	listed, err := s.truth().List(context.Background(), "lanes/", "")

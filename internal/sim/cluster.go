@@ -115,7 +115,7 @@ func (c *controlled) startController(machine string, wrongBy time.Duration) *con
 	running := &controllerProcess{p, controller.New(c.withPulses(p, controller.Config{
 		Self:    cluster.Leader{Member: cluster.Member{Name: name, Addr: name}},
 		Cluster: cluster.Config{Secret: "secret", Store: bucket.Config{STS: bucket.STS{RoleARN: "previews", SessionSeconds: sessionSeconds}}},
-		Bucket:  gateAudit{bucket.CapListings(c.bucketFor(p), cluster.DataCap()), c, heard}, Credentials: c, Log: c.controllerLog.With("controller", name),
+		Bucket:  gateAudit{bucket.Capped(c.bucketFor(p), cluster.DataCap()), c, heard}, Credentials: c, Log: c.controllerLog.With("controller", name),
 		Clock: p, Calendar: c.calendarOf(p, wrongBy),
 		Outside: outside{c}, Seal: c.sealer(p), HostExpiry: hostExpiry,
 		DialHost: func(addr string) host.Host { return hostAudit{remoteHost{p, c.host(addr)}, c, heard} },

@@ -95,7 +95,7 @@ func (s *simulation) bucketFor(p *world.Process) bucket.Bucket {
 func (s *simulation) storeFor(p *world.Process) record.Store {
 	limit := cluster.DataCap()
 	limit.Prefix = ""
-	return record.Store{Bucket: bucket.CapListings(bucket.Within(s.bucketFor(p), s.prefix), limit), Clock: p}
+	return record.Store{Bucket: bucket.Whole(bucket.Capped(bucket.Within(s.bucketFor(p), s.prefix), limit)), Clock: p}
 }
 
 // truth reads the fleet's objects as they are now, without the network.

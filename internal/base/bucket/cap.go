@@ -1,6 +1,7 @@
 package bucket
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"io"
@@ -13,21 +14,30 @@ import (
 // write. Whatever is larger is ErrTooLarge. The zero Cap bounds nothing.
 type Cap struct {
 	Prefix string
-	// Bytes is the most that one Get or Open returns, and Keys the most that one List does.
+	// Bytes is the most that one Get or Open returns, unless it is made through Whole, and Keys the most that one List does.
 	Bytes int64
 	Keys  int
 }
 
+// bindsRead reports whether a read of key must keep to Bytes.
+func (c Cap) bindsRead(ctx context.Context, key string) bool {
+	return c.Bytes > 0 && strings.HasPrefix(key, c.Prefix) && ctx.Value(wholeKey{}) == nil
+}
+
+func (c Cap) tooLarge(key string) error {
+	return fmt.Errorf("%w: %s has over %d bytes", ErrTooLarge, key, c.Bytes)
+}
+
 // capReply fails if the reply to a read of key says that it is over the cap, and else makes it keep to that.
-func (c *client) capReply(key string, reply *http.Response) error {
-	limit := c.config.Cap
-	if limit == (Cap{}) || !strings.HasPrefix(key, c.config.Prefix+limit.Prefix) {
+func (c *client) capReply(ctx context.Context, key string, reply *http.Response) error {
+	limit := c.wholeCap()
+	if !limit.bindsRead(ctx, key) {
 		return nil
 	}
 	if 0 <= reply.ContentLength && reply.ContentLength <= limit.Bytes {
 		return nil // No more than that is read.
 	}
-	tooLarge := fmt.Errorf("%w: %s has over %d bytes", ErrTooLarge, key, limit.Bytes)
+	tooLarge := limit.tooLarge(key)
 	if reply.ContentLength > limit.Bytes {
 		reply.Body.Close()
 		return tooLarge

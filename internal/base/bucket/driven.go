@@ -78,7 +78,7 @@ func (d *driven) read(ctx context.Context, via class, key string, offset, length
 	if err != nil {
 		return nil, d.explain(key, err)
 	}
-	return reply, d.client.capReply(key, reply)
+	return reply, d.client.capReply(ctx, key, reply)
 }
 
 func (d *driven) Get(ctx context.Context, key string) (Object, error) {

@@ -115,7 +115,7 @@ func (c *client) object(ctx context.Context, key string, request call) (*http.Re
 	}
 	reply, err := c.home(key).send(ctx, request)
 	if err == nil {
-		return reply, c.capReply(key, reply)
+		return reply, c.capReply(ctx, key, reply)
 	}
 	// S3 hides a key's absence behind 403 from those who may not list the bucket, and a session may list only its prefix.
 	needsObject := request.method == http.MethodGet || request.header.Get("If-Match") != ""

@@ -12,6 +12,7 @@ import (
 	"sluice.dev/sluice/internal/base/bucket"
 	"sluice.dev/sluice/internal/base/record"
 	"sluice.dev/sluice/internal/engine/nodelog"
+	"sluice.dev/sluice/internal/protocol/address"
 	"sluice.dev/sluice/internal/protocol/cluster"
 )
 
@@ -27,6 +28,10 @@ func (s *store) fenceAll(ctx context.Context) (fenced int64, _ error) {
 	if err != nil {
 		return 0, err
 	}
+	trusted, err := s.trustedFleets(ctx)
+	if err != nil {
+		return 0, err
+	}
 	var count atomic.Int64
 	group, ctx := errgroup.WithContext(ctx)
 	group.SetLimit(parallelFences)
@@ -37,7 +42,7 @@ func (s *store) fenceAll(ctx context.Context) (fenced int64, _ error) {
 		if !isNode {
 			continue
 		}
-		data := record.Store{Bucket: bucket.Within(s.Bucket, cluster.DataPrefix(fleetID)), Clock: s.Clock}
+		data := cluster.DataOf(s.Store, fleetID, trusted[fleetID])
 		if relays[fleetID] == nil {
 			relays[fleetID] = nodelog.NewRelays(ctx, data, nil)
 		}
@@ -59,4 +64,25 @@ func (s *store) fenceAll(ctx context.Context) (fenced int64, _ error) {
 	}
 	err = group.Wait()
 	return count.Load(), err
+}
+
+// trustedFleets has the ID of each that is known to be no preview.
+func (s *store) trustedFleets(ctx context.Context) (map[string]bucket.Trust, error) {
+	listed, err := s.list(ctx, cluster.FleetsPrefix)
+	if err != nil {
+		return nil, err
+	}
+	trusted := map[string]bucket.Trust{}
+	for _, info := range listed {
+		if address.IsPreview(strings.TrimPrefix(info.Key, cluster.FleetsPrefix)) {
+			continue
+		}
+		switch found, err := record.Read[struct{ ID string }](ctx, s.Store, info.Key); {
+		case err == nil:
+			trusted[found.Value.ID] = bucket.Trusted
+		case !errors.Is(err, bucket.ErrNotFound) && !errors.Is(err, record.ErrDamaged):
+			return nil, err
+		}
+	}
+	return trusted, nil
 }

@@ -63,9 +63,8 @@ func (s Supervisor) Run(ctx context.Context, c Common) error {
 		}
 		lanes := relay.New(p.ctx, relay.Config{
 			Life: nodelog.MarkedLife(rand.Text()), Log: slog.Default(), Tuning: relay.DefaultTuning(),
-			StoreOf: func(id string) record.Store {
-				return record.Store{Bucket: bucket.Within(p.store.Bucket, cluster.DataPrefix(id)), Clock: p.store.Clock}
-			},
+			// No preview can use a relay.
+			StoreOf: func(id string) record.Store { return cluster.DataOf(p.store, id, bucket.Trusted) },
 		})
 		traces, err := otlp.Open(p.ctx)
 		if err != nil {

@@ -11,12 +11,9 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	"sluice.dev/sluice/internal/base/bucket"
-	"sluice.dev/sluice/internal/base/record"
 	"sluice.dev/sluice/internal/base/rpc"
 	"sluice.dev/sluice/internal/controller/imported"
 	"sluice.dev/sluice/internal/protocol/cellops"
-	"sluice.dev/sluice/internal/protocol/cluster"
 	"sluice.dev/sluice/internal/protocol/fleet"
 	"sluice.dev/sluice/internal/protocol/purge"
 )
@@ -35,7 +32,7 @@ const (
 )
 
 func (s *server) receiptsOf(f fleet.Fleet) imported.Receipts {
-	return imported.Receipts{Store: record.Store{Bucket: bucket.Within(s.Bucket, cluster.DataPrefix(f.ID)), Clock: s.store.Clock}}
+	return imported.Receipts{Store: f.Data(s.store)}
 }
 
 // offerFiles answers with the cells that need their files, as far as both the cells and the receipts know.

@@ -6,12 +6,9 @@ import (
 	"net/http"
 	"time"
 
-	"sluice.dev/sluice/internal/base/bucket"
 	"sluice.dev/sluice/internal/base/clock"
-	"sluice.dev/sluice/internal/base/record"
 	"sluice.dev/sluice/internal/base/rpc"
 	"sluice.dev/sluice/internal/protocol/cellops"
-	"sluice.dev/sluice/internal/protocol/cluster"
 	"sluice.dev/sluice/internal/protocol/fleet"
 	"sluice.dev/sluice/internal/protocol/purge"
 )
@@ -91,8 +88,7 @@ func (s *server) purgeProgress(ctx context.Context, p PurgeRef) (progress PurgeP
 	} else if !p.Purge.Valid() {
 		return progress, invalid("%q is not the ID of a purge", clip(string(p.Purge)))
 	}
-	data := record.Store{Bucket: bucket.Within(s.Bucket, cluster.DataPrefix(f.ID)), Clock: s.store.Clock}
-	filed, done, err := purge.Progress(ctx, data, p.Purge)
+	filed, done, err := purge.Progress(ctx, f.Data(s.store), p.Purge)
 	switch {
 	case err != nil:
 		return progress, tryAgain(err.Error())

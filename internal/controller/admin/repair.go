@@ -156,8 +156,9 @@ func (s *server) repairable(ctx context.Context, name string) (survey DamageSurv
 	return survey, holders, err
 }
 
+// dataOf is for a fleet that is no preview.
 func (s *server) dataOf(id string) record.Store {
-	return record.Store{Bucket: bucket.Within(s.Bucket, cluster.DataPrefix(id)), Clock: s.store.Clock}
+	return cluster.DataOf(s.store, id, bucket.Trusted)
 }
 
 func (s *server) surveyDamage(ctx context.Context, r Ref) (DamageSurvey, error) {

@@ -9,11 +9,21 @@ import (
 	"time"
 
 	"sluice.dev/sluice/internal/base/bucket"
+	"sluice.dev/sluice/internal/base/record"
 )
 
-// DataCap bounds each read and listing that a role makes where nodes write, since a preview's node is hostile.
+// DataCap bounds each listing that a role makes where nodes write, and each read where a preview's do, since those are hostile.
 // A listing that grows with a fleet's size or age must be made with record.Store.Walk.
 func DataCap() bucket.Cap { return bucket.Cap{Prefix: dataPrefix, Bytes: 1 << 20, Keys: 5000} }
+
+// DataOf returns a fleet's part of a role's store. Only an untrusted fleet's objects have a limit on their size.
+func DataOf(root record.Store, fleetID string, trust bucket.Trust) record.Store {
+	data := bucket.Within(root.Bucket, DataPrefix(fleetID))
+	if trust == bucket.Trusted {
+		data = bucket.Whole(data)
+	}
+	return record.Store{Bucket: data, Clock: root.Clock}
+}
 
 const resolvePatience = 2 * time.Second
 

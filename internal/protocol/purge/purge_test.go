@@ -16,7 +16,7 @@ import (
 )
 
 func cappedStore() record.Store {
-	return record.Store{Bucket: bucket.CapListings(bucket.NewMemory(), bucket.Cap{Keys: 100}), Clock: clock.System()}
+	return record.Store{Bucket: bucket.Capped(bucket.NewMemory(), bucket.Cap{Keys: 100}), Clock: clock.System()}
 }
 
 func TestPurgesThatWaitDoNotHideLaterOnesBehindTheCapOnListings(t *testing.T) {

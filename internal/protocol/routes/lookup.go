@@ -141,7 +141,7 @@ func (t *Table) readRoute(ctx context.Context, f *Fleet, r keyspace.Range, h key
 		return lease.Route{}, err
 	}
 	defer t.leaseReads.Release(1)
-	data := t.dataOf(f.ID)
+	data := t.dataOf(f)
 	var found lease.Record
 	var err error
 	if f.Preview {

@@ -42,7 +42,7 @@ func (s *seatReader) leader(ctx context.Context) cluster.Leader {
 
 // StoreAway reports whether the store has left this process unanswered for longer than the slowest one does.
 func (v *View) StoreAway() bool {
-	return v.table.dataOf(v.Fleet().ID).Bucket.Gauge().Health().Silence >= bucket.SlowestStore
+	return v.table.dataOf(v.Fleet()).Bucket.Gauge().Health().Silence >= bucket.SlowestStore
 }
 
 // StoreLatency is how long the store has lately taken to answer this process, or the leader.

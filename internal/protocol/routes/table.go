@@ -35,7 +35,7 @@ type Table struct {
 	life  context.Context
 	store record.Store
 	// dataOf returns a fleet's part of the store.
-	dataOf func(fleetID string) record.Store
+	dataOf func(*Fleet) record.Store
 	peers  *rpc.Client
 	log    *slog.Logger
 	// leader is the address of the leader that answered the last watch, or nil.
@@ -76,9 +76,7 @@ func Follow(ctx context.Context, gateway string, store record.Store, peers rpc.C
 	}
 	t.tried, t.markTried = context.WithCancel(ctx)
 	t.prober.dial, t.prober.failed = peers.Knock, map[string]bool{}
-	t.dataOf = func(id string) record.Store {
-		return record.Store{Bucket: bucket.Within(store.Bucket, cluster.DataPrefix(id)), Clock: store.Clock}
-	}
+	t.dataOf = func(f *Fleet) record.Store { return cluster.DataOf(store, f.ID, bucket.Trust(!f.Preview)) }
 	t.greeter.gateway, t.greeter.reaches, t.greeter.news = gateway, t.prober.reaches, clock.NewBell()
 	go t.follow(ctx)
 	go t.greeter.tell(ctx, func(news greetings) { t.tellLeader(greetedPath, news) })

@@ -335,7 +335,9 @@ func TestAQuestionToItsOwnNodeIsNotAnsweredOnTheLease(t *testing.T) {
 		w.Expect(w.Script("b", add), "200")
 		w.Store.Stalled.Store(true)
 		answered := make(chan question.Answer, 1)
-		go func() { answered <- Must(w.Questions.Put(t.Context(), question.Question{From: "a", To: "b", Payload: []byte(read)})) }()
+		go func() {
+			answered <- Must(w.Questions.Put(t.Context(), question.Question{From: "a", To: "b", Payload: []byte(read)}))
+		}()
 		if time.Sleep(100 * time.Millisecond); len(answered) > 0 {
 			t.Error("it was answered without the store")
 		}

@@ -9,7 +9,7 @@ import (
 	"sluice.dev/sluice/internal/bench/testcluster"
 )
 
-// Only a new gateway dates its requests, and only a new node checks that. Every pair of versions has attempts lost with a node.
+// Every pair of versions has attempts lost with a node.
 func TestGatewaysAndNodesOfBothProtocolsRunNoWriteTwice(t *testing.T) {
 	t.Parallel()
 	released, ours := buildOfVersion(t, lastRelease), thisBuild(t)

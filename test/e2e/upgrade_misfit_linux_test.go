@@ -48,7 +48,7 @@ func TestAnEarlierControllerThatFindsNoLeaderChangesNoFleet(t *testing.T) {
 	for _, role := range []string{"store", "controller", "gateway", "supervisor"} {
 		s.Add(role, role+"-1")
 	}
-	initForEarlierRoles(s)
+	s.Must(s.Init())
 	s.Join(s.Machines...)
 	s.ServeNotes(1)
 	current, released := s.Of("controller")[0], s.Add("controller", "released")
@@ -86,12 +86,4 @@ func TestAnAppOfTheLastReleaseServesOnASlowStore(t *testing.T) {
 	for range 10 {
 		wantAnswer(t, s.Cluster, post("/a/notes", "x", nil), http.StatusCreated, "")
 	}
-}
-
-// initForEarlierRoles makes a cluster file as an upgrade finds it. A role of 0.5.0 refuses one that has a domain for previews.
-func initForEarlierRoles(s *testcluster.Site) {
-	s.Must(s.Init())
-	config := testkit.Must(cluster.ReadConfig(s.ClusterFile()))
-	config.PreviewDomain = ""
-	s.Must(cluster.WriteFile(s.ClusterFile(), config))
 }

@@ -72,16 +72,16 @@ func TestNodesOfBothProtocolsExchangeMailAndAreRecovered(t *testing.T) {
 	wantAll("1 2 3 4")
 }
 
-func TestAProgramOfProtocol5NeverHasACell(t *testing.T) {
+func TestAProgramOfProtocol6NeverHasACell(t *testing.T) {
 	t.Parallel()
-	retired := buildOfVersion(t, "0.4.0")
+	retired := buildOfVersion(t, "0.5.0")
 	c := testcluster.Start(t, rig.Options{})
 	c.ServeNotes(1)
 	keyed := post("/a/notes", "once", http.Header{"Idempotency-Key": {"pay"}})
 	wantAnswer(t, c, keyed, http.StatusCreated, "")
 	c.Run("cell", "delete", fleet, "a", "--purge", "--yes")
 
-	wantRefusal(t, c, "protocol 4-5", "deploy", fleet, retired.notes, "--force", "--wait")
+	wantRefusal(t, c, "protocol 5-6", "deploy", fleet, retired.notes, "--force", "--wait")
 	if a := c.Do(keyed); a.Status == http.StatusCreated || a.Header.Get("Sluice-Release") == "2" {
 		t.Errorf("the repeat got %+v", a)
 	}
@@ -96,12 +96,12 @@ func TestNoEarlierControllerLeadsAfterANewOne(t *testing.T) {
 	for _, role := range []string{"store", "controller", "gateway", "supervisor"} {
 		s.Add(role, role+"-1")
 	}
-	initForEarlierRoles(s)
+	s.Must(s.Init())
 	s.Join(s.Machines...)
 	s.ServeNotes(1)
 	current, retired := s.Of("controller")[0], s.Add("controller", "retired")
-	if code, said := retired.Try(buildOfVersion(t, "0.4.0").sluice); code != 1 || !strings.Contains(said, "protocol") {
-		t.Errorf("a controller of protocol 5 has exit code %d:\n%s", code, said)
+	if code, said := retired.Try(buildOfVersion(t, "0.5.0").sluice); code != 1 || !strings.Contains(said, "protocol") {
+		t.Errorf("a controller of protocol 6 has exit code %d:\n%s", code, said)
 	}
 	released := s.Add("controller", "released")
 	released.Sluice = buildOfVersion(t, lastRelease).sluice
@@ -110,7 +110,7 @@ func TestNoEarlierControllerLeadsAfterANewOne(t *testing.T) {
 	current.Stop()
 	time.Sleep(5 * time.Second) // A standby takes a seat that was given up at once, and any other within 3 s.
 	if said := released.Log(); strings.Contains(said, "leading") {
-		t.Fatalf("a controller of protocol 6 has led:\n%s", said)
+		t.Fatalf("a controller of protocol 7 has led:\n%s", said)
 	}
 	s.Join(current)
 	s.Run("env", "set", fleet, "A=1", "--wait")
@@ -125,7 +125,7 @@ func TestAnUpgradeShowsWhatIsLeft(t *testing.T) {
 			m.Sluice = released.sluice
 		}
 	}
-	initForEarlierRoles(s)
+	s.Must(s.Init())
 	s.Join(s.Machines...)
 	s.Apply("name: notes\nnodes: 1\nrollout: {watch: 0s}")
 	s.Run("deploy", fleet, released.notes, "--wait")

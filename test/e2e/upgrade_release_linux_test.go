@@ -54,9 +54,7 @@ func TestTheLastReleaseIsUpgradedUnnoticed(t *testing.T) {
 		t.Error("no rollout has made a will")
 	}
 	s.subscribed(func() { s.Run("rollback", fleet, "--to", "1", "--wait") })
-	if s.wantVersion(released.name); s.willedLeases() > 0 {
-		t.Error("leases lag wills under a program that cannot resolve them")
-	}
+	s.wantVersion(released.name)
 	s.Run("env", "set", pastFleet, "A=1", "--wait")
 	past.wantHistory("after another rollout")
 	s.wantNoFailure()

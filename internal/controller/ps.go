@@ -67,7 +67,7 @@ func (c *Controller) Processes(ctx context.Context) ([]fleet.Process, error) {
 	for i, role := range t.roles {
 		for _, m := range members[i] {
 			leads := role.roster.Prefix == cluster.ControllersPrefix && m.Name == t.Name
-			processes = append(processes, fleet.Process{Role: role.name, Name: m.Name, Host: m.Host, PID: m.PID, Addr: m.Addr, Dir: m.Dir, Leader: leads, Build: build.Of(m.Build)})
+			processes = append(processes, fleet.Process{Role: role.name, Name: m.Name, Host: m.Host, PID: m.PID, Addr: m.Addr, Dir: m.Dir, Leader: leads, Build: build.Of(m.Build), Protocol: m.Protocol})
 		}
 	}
 	relays := t.relaysInUse()

@@ -69,7 +69,7 @@ func newTerm(ctx context.Context, c *Controller, won *leader.Term) *term {
 	t.roles = []*role{newRole("store", t.store, cluster.StoresPrefix), t.controllers, t.gateways.role}
 	t.routes.StoreLatency = t.store.Latency
 	t.routes.Mount(t.mux, c.Wake)
-	routes.MountDomains(t.mux, t.store)
+	routes.MountRecords(t.mux, t.store)
 	return t
 }
 

@@ -1,127 +1,86 @@
 package gateway
 
 import (
-	"cmp"
-	"errors"
+	"context"
 	"net/http"
-	"strings"
-	"time"
 
-	"sluice.dev/sluice/internal/base/quota"
-	"sluice.dev/sluice/internal/gateway/static"
-	"sluice.dev/sluice/internal/protocol/assets"
-	"sluice.dev/sluice/internal/protocol/fleet"
+	"sluice.dev/sluice/internal/protocol/courier"
 	"sluice.dev/sluice/internal/protocol/keyspace"
+	"sluice.dev/sluice/internal/protocol/link"
 	"sluice.dev/sluice/internal/protocol/paths"
+	"sluice.dev/sluice/internal/protocol/routes"
 )
 
-// destination is the cell that a request goes to. routed and mount are as in link.Request.
+// destination is the cell that a request goes to.
 type destination struct {
-	cell, uri, mount string
-	routed           bool
+	routes.Choice
+	uri string
+	// keyRecords is what the path's former cells have of the request's Idempotency-Key.
+	keyRecords []byte
 }
 
 // destinationOf reports false if it has answered the request itself.
 func (g *Gateway) destinationOf(w *exchange, r *http.Request, t *tenant) (to destination, ok bool) {
 	var err error
-	if f := t.view.Fleet(); f.FrontDoor != nil && f.Unavailable == "" {
-		return g.throughFrontDoor(w, r, t, f.FrontDoor)
-	} else if to.cell, to.uri, err = cellOf(r.RequestURI); err != nil {
+	if f := t.view.Fleet(); f.Unavailable == "" && (f.FrontDoor != nil || t.view.HasHadRoutes()) {
+		return g.throughFrontDoor(w, r, t, f)
+	} else if to.Cell, to.uri, err = cellOf(r.RequestURI); err != nil {
 		g.metrics.unrouted.reject(w, r, http.StatusBadRequest, err.Error())
 	}
 	return to, err == nil
 }
 
 // throughFrontDoor is destinationOf for a fleet that has routes or assets. A file comes first, then a cell, and then the fallback.
-func (g *Gateway) throughFrontDoor(w *exchange, r *http.Request, t *tenant, door *fleet.FrontDoor) (to destination, ok bool) {
+func (g *Gateway) throughFrontDoor(w *exchange, r *http.Request, t *tenant, f *routes.Fleet) (to destination, ok bool) {
 	to.uri = withoutHost(r.RequestURI)
-	path, _, _ := strings.Cut(to.uri, "?")
-	segments, ok := paths.Split(path)
+	segments, ok := paths.Split(to.uri)
 	if !ok {
 		t.metrics.reject(w, r, http.StatusBadRequest, "the path must begin with a slash, be percent-encoded correctly, and have no segment . or ..")
 		return to, false
 	}
-	cell, by, ok := door.CellOf(segments, func(cell string) int { return t.view.Find(keyspace.HashOf(cell)).Node.Release })
-	to.cell, to.routed, to.mount = cell, len(by) > 0, by.Mount(segments)
-	mayBeFile := (r.Method == http.MethodGet || r.Method == http.MethodHead) && r.ContentLength == 0 && !hasToken(r.Header, "Upgrade", "websocket")
-	if mayBeFile && g.serveAsset(w, r, t, door, segments, ok) {
+	// A request that waits for the store takes room too, under a name that no cell has.
+	waiting := g.waitingRoom(f)
+	defer waiting.Release()
+	files := g.assetRequestOf(w, r, t, f, segments, &waiting)
+	if files.serveFile() {
 		return to, false
 	}
-	if !ok {
+	ctx, cancel := doorPatience(w, r)
+	defer cancel()
+	var err error
+	if to.Choice, err = t.view.Choose(ctx, segments); err != nil {
+		t.metrics.reject(w, r, http.StatusServiceUnavailable, err.Error())
+	} else if !to.Found && files.serveFallback() {
+		return to, false
+	} else if !to.Found {
 		t.metrics.reject(w, r, http.StatusNotFound, "no route or file of the fleet has this path")
-	} else if to.cell == "" {
+	} else if to.Cell == "" {
 		t.metrics.reject(w, r, http.StatusBadRequest, "a segment of the path has the text that follows it in its route's cell, so another path could name the same cell")
-		ok = false
-	} else if err := keyspace.CheckName(to.cell); err != nil {
+	} else if err = keyspace.CheckName(to.Cell); err != nil {
 		t.metrics.reject(w, r, http.StatusBadRequest, err.Error())
-		ok = false
+	} else if to.keyRecords, err = t.formerKeyRecords(ctx, r, to.FormerCells); err != nil {
+		t.metrics.reject(w, r, http.StatusServiceUnavailable, "the path has had another cell, which could not be asked whether this request is a repeat: "+err.Error())
+	} else {
+		return to, true
 	}
-	return to, ok
+	return to, false
 }
 
-// serveAsset reports whether it has answered. It does not say that there is no such file while an archive is unread.
-func (g *Gateway) serveAsset(w *exchange, r *http.Request, t *tenant, door *fleet.FrontDoor, segments []string, hasCell bool) bool {
-	f := t.view.Fleet()
-	cache := g.assets
-	if f.Preview {
-		cache = g.previewsAssets
+// doorPatience is domainPatience for all that a request has waited for since it came.
+func doorPatience(w *exchange, r *http.Request) (context.Context, context.CancelFunc) {
+	if r.Header.Get("Idempotency-Key") == "" {
+		return r.Context(), func() {}
 	}
-	// A request that waits for an archive takes room too, under a name that no cell has.
-	slot := g.slots.Share(quota.Claimant{Group: f.Name, Cell: "..", Preview: f.Preview})
-	defer slot.Release()
-	if !slot.Grow(1) && !hasCell {
-		t.metrics.reject(w, r, http.StatusServiceUnavailable, tooManyInProgress)
-		return true
-	}
-	// serveFrom answers with the file that find names, if any.
-	serveFrom := func(digest string, find func(*assets.Site) (string, bool)) (served bool, err error) {
-		if digest == "" {
-			return false, nil
-		}
-		site, done, err := cache.Open(r.Context(), digest)
-		defer done()
-		if err != nil {
-			return false, err
-		}
-		name, found := find(site)
-		if found && slot.Held() == 0 {
-			return false, errors.New(tooManyInProgress)
-		} else if found {
-			static.Serve(&paced{exchange: w}, r, name, site.Files[name])
-			t.metrics.answered(w.status)
-		}
-		return found, nil
-	}
-	served, err := serveFrom(door.Assets, func(site *assets.Site) (string, bool) { return static.Find(site, segments) })
-	var unread error
-	for i := 0; !served && err == nil && i < len(door.OtherAssets); i++ {
-		var failure error
-		served, failure = serveFrom(door.OtherAssets[i], func(site *assets.Site) (string, bool) {
-			name, found := static.Find(site, segments)
-			return name, found && !static.IsPage(name)
-		})
-		unread = cmp.Or(unread, failure)
-	}
-	if !served && err == nil && !hasCell && static.WantsPage(r, segments) {
-		served, err = serveFrom(door.Assets, func(site *assets.Site) (string, bool) { return site.Fallback, site.Fallback != "" })
-	}
-	if !served && !hasCell { // Cells do not depend on another release's files.
-		err = cmp.Or(err, unread)
-	}
-	if err != nil {
-		t.metrics.fail(w, r, http.StatusServiceUnavailable, "the gateway cannot serve the fleet's assets now")
-	}
-	return served || err != nil
+	return context.WithDeadline(r.Context(), w.began.Add(courier.HoldTime))
 }
 
-// paced gives up on a client that stalls, as a stream does.
-type paced struct {
-	*exchange
-	reader slowestReader
-}
-
-func (p *paced) Write(piece []byte) (int, error) {
-	now := time.Now()
-	_ = http.NewResponseController(p.exchange).SetWriteDeadline(now.Add(p.reader.take(len(piece), now))) // If this fails, so does the write.
-	return p.exchange.Write(piece)
+// formerKeyRecords keeps a request that is repeated across a change of routes from running in both cells.
+func (t *tenant) formerKeyRecords(ctx context.Context, r *http.Request, cells []string) (records []byte, err error) {
+	key := r.Header.Get("Idempotency-Key")
+	for _, cell := range cells {
+		if key != "" && err == nil && keyspace.CheckName(cell) == nil {
+			records, err = t.lookUpKey(ctx, link.NewKeyLook(cell, key, records))
+		}
+	}
+	return records, err
 }

@@ -4,12 +4,17 @@ import (
 	"bytes"
 	"context"
 	"fmt"
+	"io"
 	"net/http"
+	"net/http/httptrace"
 	"os"
 	"strings"
 	"testing"
+	"time"
 
+	"github.com/coder/websocket"
 	"sluice.dev/sluice/internal/base/bucket"
+	"sluice.dev/sluice/internal/base/record"
 	"sluice.dev/sluice/internal/protocol/assets"
 	"sluice.dev/sluice/internal/protocol/cluster"
 	"sluice.dev/sluice/internal/protocol/courier/couriertest"
@@ -131,4 +136,78 @@ func TestAssetsThatCannotBeReadAreNotTakenForNone(t *testing.T) {
 	w.expect(w.get("/chunk.js"), 503, "assets")
 	w.expect(w.get("/about"), 200, "page")
 	w.expect(w.get("/rooms/a"), 200, "room.a")
+}
+
+// moveRooms has a release of "notes" reach every cell, whose routes lead rooms to other cells.
+func (w *world) moveRooms() {
+	f := testkit.Must(record.Read[fleet.Fleet](w.t.Context(), w.Store, fleet.Key("notes"))).Value
+	f.Config = fleet.Config{Limits: fleet.DefaultLimits(), Routes: paths.Table{{Path: rooms[0].Path, Cell: "hall.{id}"}}}
+	f = f.Deploy("program", "", fleet.Options{}, time.Now())
+	f.Progress = f.Progress.After(f.Newest().Number, fleet.Completed{})
+	couriertest.Put(w.Fleets, fleet.Key(f.Name), f)
+	w.Publisher.SetFleet(routes.Describe(f))
+}
+
+func TestARepeatCarriesItsKeyFromThePathsFormerCell(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t)
+	w.behind(rooms, "")
+	w.Holder(2, func(_ context.Context, r *link.Request) *link.Response {
+		if r.Errand == link.KeyLook {
+			return couriertest.Answer("the records of " + r.Cell)
+		}
+		return couriertest.Answer(fmt.Sprintf("%s with %q", r.Cell, r.KeyRecords()))
+	})
+	w.moveRooms()
+	testkit.Eventually(t, "the path has its new cell", func() bool { return w.post("notes", "/rooms/a", "x").body == `hall.a with ""` })
+	for _, body := range []string{"", "x"} {
+		repeat := w.request("notes", "/rooms/a", body)
+		repeat.Header.Set("Idempotency-Key", "k")
+		w.expect(w.do(repeat), 200, `hall.a with "the records of room.a"`)
+	}
+}
+
+func TestAnUploadThatOutlastsItsRoutesDoesNotReachTheOldCell(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t)
+	w.behind(rooms, "")
+	body, upload := io.Pipe()
+	r, continued, done := w.request("notes", "/rooms/a", ""), make(chan struct{}), make(chan result)
+	r.Body, r.ContentLength, r.GetBody = body, -1, nil
+	r.Header.Set("Expect", "100-continue")
+	r = r.WithContext(httptrace.WithClientTrace(r.Context(), &httptrace.ClientTrace{Got100Continue: func() { close(continued) }}))
+	go func() { done <- w.do(r) }()
+	<-continued // The gateway has chosen the cell.
+	w.moveRooms()
+	testkit.Eventually(t, "the path has its new cell", func() bool { return strings.HasPrefix(w.post("notes", "/rooms/a", "x").body, "hall.a") })
+	upload.Close()
+	w.expect(<-done, 503, "routes have changed")
+}
+
+func TestASocketIsClosedOnceItsPathLeadsElsewhere(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t)
+	w.behind(rooms, "")
+	w.Holder(2, func(ctx context.Context, r *link.Request) *link.Response {
+		switch r.Socket.Op {
+		case link.SocketOpen:
+			return &link.Response{Outcome: link.Answered, Status: http.StatusSwitchingProtocols}
+		case 0, link.SocketClose:
+		default:
+			<-ctx.Done()
+		}
+		return couriertest.Answer("")
+	})
+	var conn *websocket.Conn
+	testkit.Eventually(t, "the second node has the cell", func() bool {
+		conn, _, _ = websocket.Dial(t.Context(), "ws://"+w.addr+"/rooms/a", &websocket.DialOptions{Host: "notes.example.test"})
+		return conn != nil
+	})
+	defer conn.CloseNow()
+	w.moveRooms()
+	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+	defer cancel()
+	if _, _, err := conn.Read(ctx); websocket.CloseStatus(err) != websocket.StatusServiceRestart {
+		t.Errorf("the socket ended with %v", err)
+	}
 }

@@ -34,8 +34,8 @@ type keyWatch struct {
 }
 
 // watchKey returns a reader of body, which fails once a record may have been missed. The caller must call end.
-func watchKey(body io.Reader, look func(known []byte) ([]byte, error)) *keyWatch {
-	w := &keyWatch{Reader: body, look: look, ended: make(chan struct{}), done: make(chan struct{})}
+func watchKey(body io.Reader, known []byte, look func(known []byte) ([]byte, error)) *keyWatch {
+	w := &keyWatch{Reader: body, records: known, look: look, ended: make(chan struct{}), done: make(chan struct{})}
 	w.timer = time.AfterFunc(firstLook, w.run)
 	return w
 }
@@ -87,7 +87,7 @@ func (t *tenant) readBody(r *http.Request, request *link.Request, read func(io.R
 	}
 	ctx, cancel := context.WithCancel(context.Background())
 	defer cancel()
-	watch := watchKey(r.Body, func(known []byte) ([]byte, error) { return t.lookUpKey(ctx, link.NewKeyLook(request.Cell, key, known)) })
+	watch := watchKey(r.Body, request.KeyRecords(), func(known []byte) ([]byte, error) { return t.lookUpKey(ctx, link.NewKeyLook(request.Cell, key, known)) })
 	if request.Body, err = read(watch); err != nil {
 		cancel()
 	}

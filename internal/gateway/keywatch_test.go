@@ -30,7 +30,7 @@ func TestAKeyIsWatchedWithoutAGap(t *testing.T) {
 	} {
 		synctest.Test(t, func(t *testing.T) {
 			left := c.looks
-			watch := watchKey(strings.NewReader("body"), func(known []byte) ([]byte, error) {
+			watch := watchKey(strings.NewReader("body"), nil, func(known []byte) ([]byte, error) {
 				time.Sleep(10 * time.Second)
 				found := left[0]
 				if left = left[1:]; found == '-' {

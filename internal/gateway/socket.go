@@ -21,6 +21,7 @@ import (
 	"sluice.dev/sluice/internal/base/quota"
 	"sluice.dev/sluice/internal/protocol/courier"
 	"sluice.dev/sluice/internal/protocol/link"
+	"sluice.dev/sluice/internal/protocol/routes"
 )
 
 // Each step of a socket is numbered or safe to repeat, so none has a retry window. None counts lost nodes
@@ -50,7 +51,7 @@ type line struct {
 // socket is a client's WebSocket.
 type socket struct {
 	line
-	caller string
+	uri, caller string
 	// conn reads from client.
 	conn   *websocket.Conn
 	client clientConn
@@ -97,7 +98,7 @@ func (g *Gateway) serveSocket(w http.ResponseWriter, r *http.Request, t *tenant,
 	copyAnswer(w.Header(), response.Header, who.Preview)
 	w.Header().Del("Sec-WebSocket-Extensions")
 	s := &socket{
-		line: line{g, t, who, request.ID}, caller: strings.Clone(response.Header.Get(link.CallerHeader)),
+		line: line{g, t, who, request.ID}, uri: strings.Clone(request.URI), caller: strings.Clone(response.Header.Get(link.CallerHeader)),
 		code: websocket.StatusAbnormalClosure, noted: make(chan struct{}),
 	}
 	if err := s.accept(w, r); err != nil {
@@ -174,6 +175,7 @@ func (s *socket) converse(group *sync.WaitGroup) {
 	defer s.stopReading()
 	s.conn.SetReadLimit(-1) // The bodyReader has the limit.
 	defer s.gateway.beforeStop(func() { s.close(websocket.StatusServiceRestart, "the gateway is stopping") })()
+	defer s.tenant.view.WatchPath(s.uri, s.who.Cell, func() { s.close(websocket.StatusServiceRestart, routes.ErrPathMoved.Error()) })()
 	defer s.watchPulse(rand.N(s.gateway.pingTime))()
 	receiving, stop := context.WithCancel(s.gateway.life)
 	defer stop()

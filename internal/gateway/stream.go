@@ -153,6 +153,7 @@ func (s *stream) follow() {
 	ctx, cancel := context.WithCancel(s.r.Context())
 	defer cancel()
 	defer s.gateway.beforeStop(cancel)()
+	defer s.tenant.view.WatchPath(withoutHost(s.r.RequestURI), s.who.Cell, cancel)()
 	defer s.attend()()
 	if s.events != nil {
 		defer s.keepAlive(cancel)()

@@ -161,10 +161,12 @@ func (r *run) deploy(ctx context.Context, app string, flags ...string) error {
 	defaults := fleet.DefaultSpec()
 	file.Name, file.Nodes, file.Rollout = r.Name, defaults.Nodes, defaults.Rollout
 	file.Rollout.Watch, file.Rollout.Rehearse, file.Rollout.Compare, file.Notify = 0, 0, fleet.ReportOnDifference, nil
-	if _, err := admin.Apply.Call(ctx, admin.NewClient(r.Cluster), admin.NewChange(file.Name, file).Under(fleet.Order{On: fleet.OnLive})); err != nil {
+	file.Team = fleet.TeamPolicy{} // Its one user accepts every change of routes.
+	order := fleet.Order{On: fleet.OnLive, Accept: fleet.Routes{fleet.AllRoutes}}
+	if _, err := admin.Apply.Call(ctx, admin.NewClient(r.Cluster), admin.NewChange(file.Name, file).Under(order)); err != nil {
 		return err
 	}
-	if r.command(ctx, append([]string{"deploy", r.Name, app}, flags...)...).Run() != nil {
+	if r.command(ctx, append([]string{"deploy", r.Name, app, "--accept", fleet.AllRoutes}, flags...)...).Run() != nil {
 		return errors.New("the app was not released")
 	}
 	return nil

@@ -21,6 +21,10 @@ func (s *server) apply(ctx context.Context, c Change[fleet.File]) (Receipt, erro
 	if err != nil {
 		return Receipt{}, err
 	}
+	processes, err := s.processesIfRoutesChange(ctx, c.With)
+	if err != nil {
+		return Receipt{}, err
+	}
 	movesDomains := len(c.With.Domains) > 0 // This stands for a repeat, whose first try may only just have been saved.
 	receipt, err := s.inTurn(ctx, c.With, func(ctx context.Context) (Receipt, error) {
 		// A repeat of a request that was applied gets its receipt, whoever has the domains by now.
@@ -35,13 +39,21 @@ func (s *server) apply(ctx context.Context, c Change[fleet.File]) (Receipt, erro
 			if err != nil {
 				return f, err
 			}
-			return next, mayApply(callerOf(ctx), f, next)
+			return next, cmp.Or(mayApply(callerOf(ctx), f, next), f.CheckGateways(next, processes))
 		})
 	})
 	if err == nil && movesDomains {
 		err = clock.Sleep(ctx, s.store.Clock, fleet.DomainWait)
 	}
 	return receipt, err
+}
+
+// processesIfRoutesChange spares most files the reads of the cluster's members.
+func (s *server) processesIfRoutesChange(ctx context.Context, file fleet.File) ([]fleet.Process, error) {
+	if known, err := s.Controller.Fleet(file.Name); err == nil && !slices.Equal(known.Config.Routes, file.Routes) {
+		return s.Controller.Processes(ctx)
+	}
+	return nil, nil
 }
 
 func (s *server) planApply(ctx context.Context, c Change[fleet.File]) ([]string, error) {

@@ -1,6 +1,7 @@
 package admin
 
 import (
+	"strings"
 	"testing"
 
 	"sluice.dev/sluice/internal/protocol/compare"
@@ -79,5 +80,20 @@ func TestAWaitEndsAtADifference(t *testing.T) {
 	_, err := w.client.Await(t.Context(), Receipt{Fleet: "notes", ID: w.fleet("notes").ID, Release: 2}, func(fleet.Status) {})
 	if EndingOf(err) != EndingDiffers {
 		t.Errorf("got %v", err)
+	}
+}
+
+func TestTheDashboardExplainsAChangeOfRoutes(t *testing.T) {
+	w := newComparingWorld(t)
+	w.deploy(fleet.Options{})
+	moved := compare.Difference{Route: "/rooms/{id}/*", Spot: compare.Spot{Path: "cell", Kind: compare.OtherCell}, Old: "room.{id}", New: "hall.{id}"}
+	w.progress("notes", func(p *fleet.Progress, newest int) {
+		*p = p.After(newest, fleet.Differed{})
+		p.Rollout = fleet.Rollout{Release: newest, Comparison: &fleet.Comparison{With: 1, Differences: []compare.Difference{moved}, Unaccepted: 1}}
+	})
+	b := w.openDashboard()
+	b.AwaitText("#differences", "other cell: the route's paths go to another cell")
+	if text := value[string](w, b, `document.getElementById("differences").textContent`); strings.Contains(text, "deletion") || strings.Contains(text, "0 of 0") {
+		t.Errorf("it says %q", text)
 	}
 }

@@ -7,6 +7,8 @@ import (
 	"sluice.dev/sluice/internal/controller/timing"
 	"sluice.dev/sluice/internal/protocol/compare"
 	"sluice.dev/sluice/internal/protocol/fleet"
+	"sluice.dev/sluice/internal/protocol/paths"
+	"sluice.dev/sluice/internal/testkit"
 )
 
 // differ has the newest release, which has been rehearsed and has taken no step, differ from release 1.
@@ -116,5 +118,24 @@ func TestAReleaseThatHasRescuedEveryCellWaitsNoLonger(t *testing.T) {
 	}
 	if d := s.save(); s.Record.AwaitsAcceptance() {
 		t.Errorf("it waits because %q", d.Reason)
+	}
+}
+
+func TestAReleaseThatHasRescuedEveryCellStillWaitsIfItMovesPaths(t *testing.T) {
+	s := differing()
+	s.Record.Progress.Rollout.Comparison, s.Record.Spec.Rollout.Rehearse = nil, 0
+	s.Record.Releases[1].Config.Routes = paths.Table{{Path: "/rooms/{id}/*", Cell: "room.{id}"}}
+	s.Nodes = s.Nodes[:4]
+	for _, n := range s.Nodes {
+		n.Release, n.Report.Protocol = 2, paths.Since
+	}
+	s.save()
+	if d := s.save(); !s.Record.AwaitsAcceptance() || len(s.Record.Routing().Routes) > 0 {
+		t.Fatalf("it is %s because %q, and gateways go by %v", d.Phase, d.Reason, s.Record.Routing().Routes)
+	}
+	s.Record = testkit.Must(fleet.Order{Seen: s.Record.Seen()}.AcceptDifferences(s.Record))
+	s.save()
+	if d := s.save(); len(s.Record.Routing().Routes) == 0 {
+		t.Errorf("once accepted, it is %s because %q", d.Phase, d.Reason)
 	}
 }

@@ -2,7 +2,6 @@
 package static
 
 import (
-	"bytes"
 	"context"
 	"crypto/sha256"
 	"errors"
@@ -20,124 +19,179 @@ import (
 )
 
 const (
-	// patience is how long requests wait for an archive, from when the first asked for it. The read goes on for up to readTime.
+	// patience is how long requests wait for a read of an archive, from when the first asked for it. The read goes on for up to readTime.
 	patience, readTime = 10 * time.Second, 2 * time.Minute
 	// rest is the time between two tries to read an archive.
 	rest = time.Second
+	// leastNameRoom has room for the longest lists of names of one fleet's archives.
+	leastNameRoom = 32 << 20
 )
 
-var (
-	errSlow   = errors.New("the store has not given them yet")
-	errNoRoom = errors.New("the gateway's memory for assets is in use")
-)
+var errSlow = errors.New("the store has not given them yet")
 
-// Cache has the archives that were last used. It reads one at a time.
+// Cache has the names in archives, and the files that were last used. The names have a room of their own, so whether a path is a file
+// never depends on the room for files. It reads one archive at a time.
 type Cache struct {
-	life    context.Context
-	store   record.Store
-	log     *slog.Logger
-	room    int64
-	reading chan struct{}
+	life     context.Context
+	store    record.Store
+	log      *slog.Logger
+	nameRoom int64
+	reading  chan struct{}
 
-	mu      sync.Mutex
-	entries map[string]*entry
-	// uses counts the calls of Open.
-	uses uint64
+	mu       sync.Mutex
+	archives map[string]*archive
+	files    *fileTable
 }
 
-type entry struct {
+// Site is the list of an archive's files. It is never changed.
+type Site struct {
+	// Fallback is one of its names, or empty.
+	Fallback string
+	digest   string
+	files    map[string]fileID
+	bytes    int64
+}
+
+// archive is under the Cache's mutex.
+type archive struct {
+	// site is nil until a read has succeeded.
+	site    *Site
+	read    *read
+	lastUse time.Time
+}
+
+// read is the last read of an archive.
+type read struct {
 	// settled is closed once requests are to wait no longer.
 	settled <-chan struct{}
-	// These are under the Cache's mutex. Either site or err is set.
-	site    *assets.Site
-	err     error
-	users   int
-	lastUse uint64
+	// These are under the Cache's mutex. Another read may begin once ended is set.
+	err   error
+	ended time.Time
 }
 
-// NewCache returns a cache of about so many bytes, or of one archive if that is larger. It reads nothing once life has ended.
+// NewCache returns a cache of about so many bytes, and one file more. It reads nothing once life has ended.
 func NewCache(life context.Context, store record.Store, room int64, log *slog.Logger) *Cache {
-	return &Cache{life: life, store: store, log: log, room: room, reading: make(chan struct{}, 1), entries: map[string]*entry{}}
+	return &Cache{
+		life: life, store: store, log: log, nameRoom: max(room/4, leastNameRoom), reading: make(chan struct{}, 1),
+		archives: map[string]*archive{}, files: newFileTable(room),
+	}
 }
 
-// Open returns an archive, which stays in memory until done is called. The caller calls that after a failure too.
-func (c *Cache) Open(ctx context.Context, digest string) (site *assets.Site, done func(), err error) {
+// Site returns the list of an archive's files.
+func (c *Cache) Site(ctx context.Context, digest string) (site *Site, _ error) {
+	err := c.await(ctx, digest, func(a *archive) bool {
+		site = a.site
+		return site != nil
+	})
+	return site, err
+}
+
+// Send calls send with one of a site's files, which stays in memory until that returns.
+func (c *Cache) Send(ctx context.Context, site *Site, name string, d Download, send func(assets.File)) error {
 	c.mu.Lock()
-	e := c.entries[digest]
-	if e == nil {
-		waiting, settle := context.WithTimeout(c.life, patience)
-		e = &entry{settled: waiting.Done(), err: errSlow}
-		c.entries[digest] = e
-		go c.fill(e, digest, settle)
-	}
-	c.uses++
-	e.users, e.lastUse = e.users+1, c.uses
+	s, err := c.files.hold(site.files[name], d)
 	c.mu.Unlock()
-	select {
-	case <-e.settled:
-	case <-ctx.Done():
+	if err != nil {
+		return err
 	}
-	c.mu.Lock()
-	defer c.mu.Unlock()
-	return e.site, func() {
+	defer func() {
 		c.mu.Lock()
 		defer c.mu.Unlock()
-		e.users--
-	}, e.err
-}
-
-// fill tries again for as long as requests keep coming. Those are refused at once meanwhile.
-func (c *Cache) fill(e *entry, digest string, settle func()) {
-	for {
-		site, err := c.read(digest)
-		c.mu.Lock()
-		if err == nil && !c.makeRoom(site.Bytes) {
-			site, err = nil, errNoRoom
-		}
-		e.site, e.err = site, err
-		tried := e.lastUse
-		c.mu.Unlock()
-		if settle(); err == nil {
-			return
-		}
-		c.log.Error("cannot load a release's assets", "digest", digest, "error", err)
-		if clock.Sleep(c.life, c.store.Clock, rest) != nil || c.dropUnwanted(digest, tried) {
-			return
-		}
+		c.files.release(s, d)
+	}()
+	if err := c.await(ctx, site.digest, func(*archive) bool { return s.file != nil }); err != nil {
+		return err
 	}
+	send(*s.file)
+	return nil
 }
 
-func (c *Cache) dropUnwanted(digest string, lastUse uint64) bool {
+// await has an archive read until it is ready. One read may have passed the file already, but the next cannot.
+func (c *Cache) await(ctx context.Context, digest string, ready func(*archive) bool) error {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	unwanted := c.entries[digest].lastUse == lastUse
-	if unwanted {
-		delete(c.entries, digest)
+	a := c.archives[digest]
+	if a == nil {
+		a = &archive{}
+		c.archives[digest] = a
 	}
-	return unwanted
+	a.lastUse = time.Now()
+	for range 2 {
+		if ready(a) {
+			return nil
+		}
+		r := c.readOf(a, digest)
+		c.mu.Unlock()
+		select {
+		case <-r.settled:
+		case <-ctx.Done():
+		}
+		if c.mu.Lock(); r.err != nil && !ready(a) {
+			return r.err
+		}
+	}
+	if !ready(a) {
+		return errors.New("the archive lacks the file")
+	}
+	return nil
 }
 
-// makeRoom drops archives that nobody is reading, the least recently used first. The caller has mu.
-func (c *Cache) makeRoom(needed int64) bool {
+// readOf begins a read unless there is one. Nobody waits for a read that closely follows a failure. The caller has mu.
+func (c *Cache) readOf(a *archive, digest string) *read {
+	last := a.read
+	if last != nil && last.ended.IsZero() {
+		return last
+	}
+	waiting, settle := context.WithTimeout(c.life, patience)
+	if last != nil && last.err != nil && time.Since(last.ended) < rest {
+		settle()
+	}
+	a.read = &read{settled: waiting.Done(), err: errSlow}
+	go c.fill(a, a.read, digest, settle)
+	return a.read
+}
+
+func (c *Cache) fill(a *archive, r *read, digest string, settle func()) {
+	defer settle()
+	site, err := c.scan(digest)
+	if err != nil {
+		c.log.Error("cannot load a release's assets", "digest", digest, "error", err)
+		c.mu.Lock()
+		r.err = err
+		c.mu.Unlock()
+		settle()
+		_ = clock.Sleep(c.life, c.store.Clock, rest) // A later read sees life end.
+	}
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if r.err, r.ended = err, time.Now(); err == nil {
+		a.site = site
+	}
+	c.trimNames()
+}
+
+// trimNames forgets the archives that were least recently used. The caller has mu.
+func (c *Cache) trimNames() {
 	for {
 		var used int64
 		var oldest string
-		for digest, e := range c.entries {
-			if e.site == nil {
-				continue
+		for digest, a := range c.archives {
+			if used += entryBytes; a.site != nil {
+				used += a.site.bytes
 			}
-			if used += e.site.Bytes; e.users == 0 && (oldest == "" || e.lastUse < c.entries[oldest].lastUse) {
+			if oldest == "" || a.lastUse.Before(c.archives[oldest].lastUse) {
 				oldest = digest
 			}
 		}
-		if fits := used == 0 || used+needed <= c.room; fits || oldest == "" {
-			return fits
+		if used <= c.nameRoom {
+			return
 		}
-		delete(c.entries, oldest)
+		delete(c.archives, oldest)
 	}
 }
 
-func (c *Cache) read(digest string) (*assets.Site, error) {
+// scan offers each file as it comes. Files go by their own sums, so those of a corrupt archive are never served.
+func (c *Cache) scan(digest string) (*Site, error) {
 	c.reading <- struct{}{}
 	defer func() { <-c.reading }()
 	ctx, cancel := context.WithTimeout(c.life, readTime)
@@ -147,12 +201,30 @@ func (c *Cache) read(digest string) (*assets.Site, error) {
 		return nil, err
 	}
 	defer stored.Close()
-	var archive bytes.Buffer
 	sum := sha256.New()
-	if err := frames.Decompress(frames.Limit(io.MultiWriter(&archive, sum), assets.MostArchiveBytes), stored); err != nil {
-		return nil, err
-	} else if fmt.Sprintf("%x", sum.Sum(nil)) != digest {
-		return nil, errors.New("the store's copy is corrupt")
+	plain, decompressed := io.Pipe()
+	var decompressing sync.WaitGroup
+	defer decompressing.Wait()
+	defer plain.Close()
+	decompressing.Go(func() {
+		decompressed.CloseWithError(frames.Decompress(frames.Limit(io.MultiWriter(sum, decompressed), assets.MostArchiveBytes), stored))
+	})
+	site := &Site{digest: digest, files: map[string]fileID{}}
+	site.Fallback, err = assets.Scan(plain, func(name string, file assets.File) {
+		id := idOf(file)
+		site.files[name], site.bytes = id, site.bytes+entryBytes+int64(len(name))
+		c.mu.Lock()
+		defer c.mu.Unlock()
+		c.files.offer(id, file)
+	})
+	if err == nil {
+		_, err = io.Copy(io.Discard, plain)
 	}
-	return assets.Read(&archive)
+	if err == nil && fmt.Sprintf("%x", sum.Sum(nil)) != digest {
+		err = errors.New("the store's copy is corrupt")
+	}
+	if _, has := site.files[site.Fallback]; !has {
+		site.Fallback = ""
+	}
+	return site, err
 }

@@ -15,14 +15,14 @@ import (
 )
 
 // Find returns the name of the file that a path's decoded segments ask for. A folder stands for its index.html.
-func Find(site *assets.Site, segments []string) (name string, found bool) {
+func Find(site *Site, segments []string) (name string, found bool) {
 	if name = strings.Join(segments, "/"); strings.Count(name, "/") != len(segments)-1 { // An encoded slash parts nothing.
 		return "", false
 	}
 	if segments[len(segments)-1] == "" {
 		name += "index.html"
 	}
-	_, found = site.Files[name]
+	_, found = site.files[name]
 	return name, found
 }
 

@@ -119,63 +119,50 @@ func compressed(data []byte) []byte {
 	return short.Bytes()
 }
 
-// Site is the contents of an archive.
-type Site struct {
-	// Files goes by the path within the folder. Fallback is one of those, or empty.
-	Files    map[string]File
-	Fallback string
-	// Bytes is about how much memory it takes.
-	Bytes int64
-}
-
 // File is one asset. Gzip is nil unless it is worth compressing.
 type File struct {
 	Data, Gzip []byte
 	Sum        [sha256.Size]byte
 }
 
-// Read keeps to the limits whatever the archive says, since a preview's may have come from anybody.
-func Read(archive io.Reader) (*Site, error) {
+// Scan calls visit with each file and its path within the folder, and holds only one at a time.
+// It keeps to the limits whatever the archive says, since a preview's may have come from anybody.
+func Scan(archive io.Reader, visit func(name string, file File)) (fallback string, _ error) {
 	in := tar.NewReader(archive)
-	if first, err := in.Next(); err != nil || first.Name != fallbackEntry || first.Size > mostNameBytes {
-		return nil, errors.New("it is no archive of assets")
+	entry, err := in.Next()
+	if err != nil || entry.Name != fallbackEntry || entry.Size > mostNameBytes {
+		return "", errors.Join(errors.New("it is no archive of assets"), err)
 	}
-	fallback, err := io.ReadAll(in)
-	site := &Site{Files: map[string]File{}, Fallback: string(fallback)}
+	named, entry, err := readEntry(in, entry)
 	var counted tally
-	for err == nil {
-		var entry *tar.Header
-		if entry, err = in.Next(); errors.Is(err, io.EOF) {
-			return site, nil
-		} else if err == nil {
-			err = site.take(entry, in, &counted)
+	for entry != nil && err == nil {
+		name := strings.Clone(strings.TrimPrefix(entry.Name, filePrefix))
+		if strings.HasPrefix(entry.Name, gzipPrefix) {
+			return "", fmt.Errorf("the archive has a stray entry %.60q", entry.Name)
+		} else if err := counted.add(name, entry.Size); err != nil {
+			return "", err
+		}
+		var file File
+		file.Data, entry, err = readEntry(in, entry)
+		if entry != nil && entry.Name == gzipPrefix+name && entry.Size < int64(len(file.Data)) {
+			file.Gzip, entry, err = readEntry(in, entry)
+		}
+		if err == nil {
+			file.Sum = sha256.Sum256(file.Data)
+			visit(name, file)
 		}
 	}
-	return nil, err
+	return string(named), err
 }
 
-func (s *Site) take(entry *tar.Header, in io.Reader, counted *tally) error {
-	const entryBytes = 256
-	name, isGzip := strings.CutPrefix(entry.Name, gzipPrefix)
-	if !isGzip {
-		name = strings.TrimPrefix(name, filePrefix)
-		if err := counted.add(name, entry.Size); err != nil {
-			return err
-		}
-	}
-	file := s.Files[name]
-	if isGzip && (file.Gzip != nil || entry.Size >= int64(len(file.Data))) {
-		return fmt.Errorf("the archive has a stray entry %.60q", entry.Name)
-	}
-	data := make([]byte, entry.Size)
+// readEntry returns the contents of an entry whose size has been checked, and the next entry, or nil.
+func readEntry(in *tar.Reader, entry *tar.Header) (data []byte, next *tar.Header, err error) {
+	data = make([]byte, entry.Size)
 	if _, err := io.ReadFull(in, data); err != nil {
-		return err
+		return nil, nil, err
 	}
-	if isGzip {
-		file.Gzip = data
-	} else {
-		file = File{Data: data, Sum: sha256.Sum256(data)}
+	if next, err = in.Next(); errors.Is(err, io.EOF) {
+		return data, nil, nil
 	}
-	s.Files[strings.Clone(name)], s.Bytes = file, s.Bytes+entry.Size+entryBytes+int64(len(name))
-	return nil
+	return data, next, err
 }

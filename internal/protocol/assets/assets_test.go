@@ -34,12 +34,13 @@ func TestAnArchiveHasTheFilesThatAreNotHidden(t *testing.T) {
 		testkit.Must(0, root.Symlink("index.html", "home.html"))
 		archives[i] = testkit.Must(Pack(root, "index.html"))
 	}
-	site := testkit.Must(Read(bytes.NewReader(archives[0])))
-	if got := fmt.Sprint(slices.Sorted(maps.Keys(site.Files))); got != "[.well-known/security.txt home.html index.html js/é b.js]" {
+	files := map[string]File{}
+	fallback := testkit.Must(Scan(bytes.NewReader(archives[0]), func(name string, file File) { files[name] = file }))
+	if got := fmt.Sprint(slices.Sorted(maps.Keys(files))); got != "[.well-known/security.txt home.html index.html js/é b.js]" {
 		t.Errorf("it has %s", got)
 	}
-	if string(site.Files["home.html"].Data) != "index.html" || site.Fallback != "index.html" || !bytes.Equal(archives[0], archives[1]) {
-		t.Errorf("got %+v, or another archive of the same files", site)
+	if string(files["home.html"].Data) != "index.html" || fallback != "index.html" || !bytes.Equal(archives[0], archives[1]) {
+		t.Errorf("got %+v, or another archive of the same files", files)
 	}
 }
 
@@ -71,7 +72,7 @@ func TestAnArchiveThatNoDeployMadeIsRefused(t *testing.T) {
 		for _, entry := range entries {
 			testkit.Must(0, out.WriteHeader(&entry))
 		}
-		if _, err := Read(&archive); err == nil || !strings.Contains(err.Error(), want) {
+		if _, err := Scan(&archive, func(string, File) {}); err == nil || !strings.Contains(err.Error(), want) {
 			t.Errorf("got %v, want %q", err, want)
 		}
 	}

@@ -84,6 +84,8 @@ type Patience struct {
 	Losses int
 	// Insist retries after a refusal too.
 	Insist bool
+	// ByPath says that the request's path has chosen its cell, so that it may go there only while the fleet's routes say so. It needs a Window.
+	ByPath bool
 	// Claim, unless nil, takes the tickets of detached requests.
 	Claim Claim
 }
@@ -149,7 +151,7 @@ type delivery struct {
 
 var systemClock = clock.System()
 
-// Ask delivers a request that its ID keeps from being applied twice.
+// Ask delivers a client's request, which its ID keeps from being applied twice.
 func (c *Courier) Ask(ctx context.Context, request *link.Request, reserve link.Reserve) *link.Response {
 	return c.AskOrClaim(ctx, request, reserve, nil)
 }
@@ -157,7 +159,10 @@ func (c *Courier) Ask(ctx context.Context, request *link.Request, reserve link.R
 // AskOrClaim is Ask for a request that may be detached. Once a claim may have begun that, it makes no other attempt.
 func (c *Courier) AskOrClaim(ctx context.Context, request *link.Request, reserve link.Reserve, claim Claim) *link.Response {
 	handler := time.Duration(c.view.Fleet().Limits.HandlerMillis) * time.Millisecond
-	p := Patience{Hold: HoldTime, Stretched: longestHold, Total: link.RetryWindow + handler, Window: link.RetryWindow, Clock: systemClock, Dated: true, Losses: MaxLosses, Claim: claim}
+	p := Patience{
+		Hold: HoldTime, Stretched: longestHold, Total: link.RetryWindow + handler, Window: link.RetryWindow, Clock: systemClock,
+		Dated: true, Losses: MaxLosses, ByPath: true, Claim: claim,
+	}
 	return c.Deliver(ctx, request, p, reserve)
 }
 
@@ -184,6 +189,10 @@ func (c *Courier) Deliver(ctx context.Context, request *link.Request, p Patience
 			c.view.Wake()
 		}
 		if hint.Node.Addr != "" {
+			if err := d.confirmPath(ctx, hint); err != nil {
+				so.reason = err.Error()
+				return so.verdict()
+			}
 			request.Node, request.Retried = hint.Node.Name, so.unknown
 			request.Held = !p.Insist && time.Since(d.began) >= heldAfter // One that insists may have been refused.
 			reply, rerouted := d.attemptInTerm(ctx, hint)
@@ -228,6 +237,13 @@ func (c *Courier) Deliver(ctx context.Context, request *link.Request, p Patience
 			return so.verdict()
 		}
 	}
+}
+
+func (d *delivery) confirmPath(ctx context.Context, hint *routes.Hint) error {
+	if !d.ByPath {
+		return nil
+	}
+	return d.view.Confirm(ctx, d.request, hint.Node.Release)
 }
 
 func (d *delivery) begin() {

@@ -122,12 +122,13 @@ func (c Comparison) AcceptingPaths(paths Paths) Comparison {
 
 // Holds reports whether the comparison keeps a release from its first cell until a person has accepted its differences.
 func (c *Comparison) Holds(r Release, policy Policy) bool {
-	if c == nil || c.Unaccepted == 0 {
-		return false
-	}
-	// Haste is no consent to that: a hotfix takes along any change of routes that is waiting.
-	losesCell := slices.ContainsFunc(c.waiting(), func(d compare.Difference) bool { return d.Kind == compare.OtherCell })
-	return r.WaitsIfItDiffers(policy) || losesCell && r.RollbackTo == 0 && policy.Compare == HoldOnDifference
+	return c != nil && c.Unaccepted > 0 && (r.WaitsIfItDiffers(policy) || c.MovesPaths())
+}
+
+// MovesPaths reports whether paths would lose their cells, and nobody has accepted that. Neither haste nor a policy is consent to it:
+// a hotfix takes along any change of routes that is waiting.
+func (c *Comparison) MovesPaths() bool {
+	return c != nil && slices.ContainsFunc(c.waiting(), func(d compare.Difference) bool { return d.Kind == compare.OtherCell })
 }
 
 // WaitsIfItDiffers reports false if the release's differences are only reported. Holds has one exception.

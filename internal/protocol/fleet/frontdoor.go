@@ -47,32 +47,20 @@ func (f Fleet) WithAssets(digest string) (Fleet, error) {
 
 // FrontDoor is what gateways go by, in a fleet that has routes or assets.
 type FrontDoor struct {
-	// Routes and Assets are those of the last release to reach every cell, or of a rollback that is on its way.
-	// So no page comes before the cells that it will call.
-	Routes paths.Table `json:"routes,omitempty"`
-	Assets string      `json:"assets,omitempty"`
-	// Apart has the other routes of releases that may have cells, newest first. They count for the paths that they send to those cells.
-	Apart []ReleaseRoutes `json:"apart,omitempty"`
+	Routing
+	// Assets are those of the release that has the routes. So no page comes before the cells that it will call.
+	Assets string `json:"assets,omitempty"`
 	// OtherAssets are those that pages may still name, or already do. No page is served from them.
 	OtherAssets []string `json:"otherAssets,omitempty"`
-}
-
-// ReleaseRoutes are those of one release.
-type ReleaseRoutes struct {
-	Release int         `json:"release"`
-	Routes  paths.Table `json:"routes,omitempty"`
 }
 
 // mostOtherAssets bounds a gateway's memory for one fleet.
 const mostOtherAssets = 3
 
-// FrontDoor is nil if a path's first segment names its cell, and there are no files.
+// FrontDoor is nil if no release in the history has routes, and there are no files.
 func (f Fleet) FrontDoor() *FrontDoor {
-	live, found := f.lastRelease(func(r Release) bool { return f.Progress.Reached(r.Number) || r.SkipsStops() })
-	if !found {
-		live = f.Newest()
-	}
-	door := FrontDoor{Routes: live.Config.Routes, Assets: live.Config.Assets}
+	live := f.inFront()
+	door := FrontDoor{Routing: f.Routing(), Assets: live.Config.Assets}
 	keep := func(r Release) {
 		if a := r.Config.Assets; a != "" && a != door.Assets && !slices.Contains(door.OtherAssets, a) && len(door.OtherAssets) < mostOtherAssets {
 			door.OtherAssets = append(door.OtherAssets, a)
@@ -80,34 +68,20 @@ func (f Fleet) FrontDoor() *FrontDoor {
 	}
 	// A change of settings does not displace the last deploy's files.
 	last, _ := f.lastRelease(func(r Release) bool {
-		return r.Number < live.Number && (f.Progress.Reached(r.Number) || r.SkipsStops()) && (r.Digest != live.Digest || r.Config.Assets != door.Assets)
+		return r.Number < live.Number && f.hasBeenLive(r) && (r.Digest != live.Digest || r.Config.Assets != door.Assets)
 	})
 	keep(last)
 	for _, r := range slices.Backward(f.Releases) {
 		if r.Number <= live.Number && !f.Progress.Keeps(r.Number) {
 			continue
 		}
-		if !slices.Equal(r.Config.Routes, door.Routes) {
-			door.Apart = append(door.Apart, ReleaseRoutes{r.Number, r.Config.Routes})
-		}
 		// A release that waits for its first step has shown nobody anything.
 		if rollout := f.Progress.Rollout; r.Number < live.Number || rollout.Release == r.Number && rollout.Steps > 0 || f.Progress.State(r.Number).Passed > 0 {
 			keep(r)
 		}
 	}
-	if len(door.Routes)+len(door.Assets)+len(door.Apart)+len(door.OtherAssets) == 0 {
+	if !door.Leased && len(door.Assets)+len(door.OtherAssets) == 0 {
 		return nil
 	}
 	return &door
-}
-
-// CellOf returns the cell for a path's segments, as [paths.Table.CellOf] does, and the table that has chosen it. releaseOf says which release a cell is on.
-func (d *FrontDoor) CellOf(segments []string, releaseOf func(cell string) int) (cell string, by paths.Table, found bool) {
-	for _, apart := range d.Apart {
-		if cell, _ := apart.Routes.CellOf(segments); cell != "" && releaseOf(cell) == apart.Release {
-			return cell, apart.Routes, true
-		}
-	}
-	cell, found = d.Routes.CellOf(segments)
-	return cell, d.Routes, found
 }

@@ -66,35 +66,6 @@ func TestAssetsGoWithTheirRelease(t *testing.T) {
 	expect("after the queued deploy, with a group held", "c [a b]")
 }
 
-func TestACellGetsPathsByTheRoutesOfItsOwnRelease(t *testing.T) {
-	w := &week{t: t}
-	on := map[string]int{}
-	expect := func(path, want string) {
-		t.Helper()
-		cell, by, _ := w.FrontDoor().CellOf(strings.Split(path, "/"), func(cell string) int { return on[cell] })
-		if got := fmt.Sprint(cell, " ", len(by) > 0); got != want {
-			t.Errorf("/%s: got %q, want %q", path, got, want)
-		}
-	}
-	w.do(w.apply("name: notes"))
-	w.deploy("p")
-	if w.end(); w.FrontDoor() != nil {
-		t.Error("a plain fleet has a front door")
-	}
-	w.do(w.apply("name: notes\nroutes: [{path: '/r/{id}', cell: 'room.{id}'}]"))
-	on["room.a"], on["room.b"], on["acme"], on["ada"] = 2, 1, 1, 2
-	expect("r/a", "room.a true")
-	expect("r/b", "r false")
-	expect("ada/x", "ada false")
-	w.end(Kept{"acme", 1})
-	expect("r/b", "room.b true")
-	expect("ada/x", " true")
-	expect("acme/x", "acme false")
-	if w.do(w.Rollback(0, monday)); w.FrontDoor() != nil {
-		t.Error("the routes outlast a rollback")
-	}
-}
-
 func TestAMovedRouteIsNoSuspectOfTheNextComparison(t *testing.T) {
 	moved := compare.Difference{Route: "/r/{id}", Spot: compare.Spot{Path: "cell", Kind: compare.OtherCell}}
 	p := Progress{Rollout: Rollout{Release: 2, Comparison: &Comparison{Differences: []compare.Difference{moved}, Unaccepted: 1}}}

@@ -48,7 +48,7 @@ func (f Fleet) Permit(next Fleet, who Actor, asked Shortcuts, now time.Time) err
 	if !f.Exists() {
 		return nil
 	}
-	if err := f.checkFreeze(next, now); err != nil {
+	if err := cmp.Or(f.checkFreeze(next, now), f.checkHeldRoutes(next)); err != nil {
 		return err
 	}
 	if next.Spec.Team != f.Spec.Team && !who.Admin && f.Parent == "" {

@@ -46,6 +46,8 @@ type RollbackPlan struct {
 	DisplacedMigration int `json:"displacedMigration,omitempty"`
 	// Watched says that it stops where a deploy does.
 	Watched bool `json:"watched,omitempty"`
+	// MovesPaths says that its routes lead paths to other cells. It is then Watched, and waits to be accepted.
+	MovesPaths bool `json:"movesPaths,omitempty"`
 
 	// release lacks its number and date.
 	release Release
@@ -98,7 +100,8 @@ func (f Fleet) PlanRollback(wish RollbackWish) (RollbackPlan, error) {
 	_, bad := f.condemnation(target.Digest, config)
 	codeProven := slices.ContainsFunc(f.Releases, func(r Release) bool { return r.sameCode(target) && f.proven(r) })
 	secretsTried := slices.ContainsFunc(f.Releases, func(r Release) bool { return r.Config.sameOwnSecrets(config) && f.pastCanary(r) })
-	plan.Watched = bad || !codeProven || !secretsTried
+	plan.MovesPaths = len(f.RouteMoves(Release{Config: config, RollbackTo: target.Number})) > 0
+	plan.Watched = bad || !codeProven || !secretsTried || plan.MovesPaths
 	plan.MissingMigrations = max(len(f.Progress.Migrations)-f.MigrationsOf(target), 0)
 	if target.Digest != newest.Digest {
 		plan.DisplacedMigration = f.Progress.Migrations.DisplacedSince(target.Number, f.MigrationsOf(target))

@@ -80,7 +80,8 @@ func (p RollbackPlan) Sentences() (sentences []string) {
 	say(len(p.SecretsKept) > 0, "Secrets that stay as they are now: %s.", strings.Join(p.SecretsKept, ", "))
 	say(p.MissingMigrations > 0, "Release %d lacks %s that cells may have applied.", p.Target, p.missing())
 	say(p.DisplacedMigration > 0, "Its migration %d has been replaced, and some cells may lack it, so this takes --force.", p.DisplacedMigration)
-	say(p.Watched, "What it runs has not passed every stop, so it is watched as a deploy is.")
+	say(p.MovesPaths, "Its routes lead paths to other cells, away from what has been written since. So it waits to be accepted, and is watched as a deploy is.")
+	say(p.Watched && !p.MovesPaths, "What it runs has not passed every stop, so it is watched as a deploy is.")
 	return sentences
 }
 

@@ -233,6 +233,8 @@ type Process struct {
 	Build string `json:"build,omitempty"`
 	// Zone is that of a supervisor.
 	Zone string `json:"zone,omitempty"`
+	// Protocol is the newest that a gateway or a controller speaks. Only the leader has it.
+	Protocol int `json:"-"`
 }
 
 // WarmCopies says how much of a fleet another host could take over without reading it from the store.

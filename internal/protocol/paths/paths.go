@@ -71,8 +71,22 @@ func (r Route) Problem() (key, want string) {
 
 func isDots(segment string) bool { return segment == "." || segment == ".." }
 
-// Split returns the decoded segments of a path as a client sent it. It fails for one that an app could take for another path.
-func Split(path string) (segments []string, ok bool) {
+// FirstSegment returns that of a path as a client sent it, decoded. It is empty if there is none, or it is encoded wrongly.
+func FirstSegment(uri string) string {
+	segment, ok := strings.CutPrefix(uri, "/")
+	if !ok {
+		return ""
+	}
+	if end := strings.IndexAny(segment, "/?"); end >= 0 {
+		segment = segment[:end]
+	}
+	decoded, _ := url.PathUnescape(segment)
+	return decoded
+}
+
+// Split returns the decoded segments of a path as a client sent it, without any query. It fails for one that an app could take for another path.
+func Split(uri string) (segments []string, ok bool) {
+	path, _, _ := strings.Cut(uri, "?")
 	path, ok = strings.CutPrefix(path, "/")
 	segments = strings.Split(path, "/")
 	for i, segment := range segments {

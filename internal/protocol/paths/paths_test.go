@@ -52,13 +52,13 @@ func TestOnlyAChangeForAPathThatWasServedIsAMove(t *testing.T) {
 	for _, c := range []struct{ old, next, want string }{
 		{"/r/{id}/*=r.{id}", "/r/{name}/*=r.{name} /mcp=tools", "[]"},
 		{"/r/{id}=r.{id}", "/r/{id}/*=r.{id}", "[]"},
-		{"/r/{id}/*=r.{id}", "/r/{id}=r.{id}", "[{/r/{id}/* r.{id} no cell}]"},
-		{"/r/{id}/*=r.{id}", "/r/{id}/*=room.{id}", "[{/r/{id}/* r.{id} room.{id} by /r/{id}/*}]"},
-		{"/r/{id}/*=r.{id}", "/r/new=lobby /r/{id}/*=r.{id}", "[{/r/{id}/* r.{id} lobby by /r/new}]"},
-		{"/a/*=a", "/a=a /a/{x}/*=a", "[{/a/* a no cell}]"},
-		{"/a/*=a", "/a=a /a/=a /a/{x}/*=a", "[{/a/* a no cell}]"},
-		{"/{a}/{b}={a}", "/{b}/{a}={a}", "[{/{a}/{b} {a} {a} by /{b}/{a}}]"},
-		{"", "/{id}/*={id}", "[{/{cell}/* {cell} {id}, and the app sees another path}]"},
+		{"/r/{id}/*=r.{id}", "/r/{id}=r.{id}", "[{/r/{id}/* r.{id} no cell false}]"},
+		{"/r/{id}/*=r.{id}", "/r/{id}/*=room.{id}", "[{/r/{id}/* r.{id} room.{id} by /r/{id}/* true}]"},
+		{"/r/{id}/*=r.{id}", "/r/new=lobby /r/{id}/*=r.{id}", "[{/r/{id}/* r.{id} lobby by /r/new true}]"},
+		{"/a/*=a", "/a=a /a/{x}/*=a", "[{/a/* a no cell false}]"},
+		{"/a/*=a", "/a=a /a/=a /a/{x}/*=a", "[{/a/* a no cell false}]"},
+		{"/{a}/{b}={a}", "/{b}/{a}={a}", "[{/{a}/{b} {a} {a} by /{b}/{a} true}]"},
+		{"", "/{id}/*={id}", "[{/{cell}/* {cell} {id}, and the app sees another path false}]"},
 	} {
 		if got := fmt.Sprint(table(c.old).MovesTo(table(c.next))); got != c.want {
 			t.Errorf("from %s to %s: got %s, want %s", c.old, c.next, got, c.want)

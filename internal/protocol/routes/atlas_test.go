@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"testing"
 
+	"sluice.dev/sluice/internal/base/clock"
 	"sluice.dev/sluice/internal/base/record"
 	"sluice.dev/sluice/internal/protocol/keyspace"
 	"sluice.dev/sluice/internal/protocol/lease"
@@ -18,7 +19,7 @@ func TestAnAtlasGivesANodeEveryRouteAndUndoesNoNewerOne(t *testing.T) {
 	p := NewPublisher()
 	p.SetFleet(Fleet{Name: "notes", ID: "id", Depth: depth})
 	p.SetRoutes("id", routes)
-	atlas, view := p.Atlas("id"), OfOwnFleet(t.Context(), record.Store{}, depth)
+	atlas, view := p.Atlas("id"), OfOwnFleet(t.Context(), record.Store{Clock: clock.System()}, depth)
 	if len(atlas) > 4*len(routes) || p.Atlas("other") != nil {
 		t.Errorf("%d routes take %d bytes, and an unknown fleet's %d", len(routes), len(atlas), len(p.Atlas("other")))
 	}

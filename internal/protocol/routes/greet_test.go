@@ -9,13 +9,14 @@ import (
 	"time"
 
 	"sluice.dev/sluice/internal/base/clock"
+	"sluice.dev/sluice/internal/base/record"
 	"sluice.dev/sluice/internal/protocol/lease"
 )
 
 // greetingGateway follows a leader until the function that it returns is called. One without a name makes no calls.
 func greetingGateway(t *testing.T, leader *Publisher, name string, reaches func(addr string) bool) (stop func()) {
 	ctx, stop := context.WithCancel(t.Context())
-	table := &Table{life: ctx, views: map[string]*View{}, absent: map[string]time.Time{}}
+	table := &Table{life: ctx, store: record.Store{Clock: clock.System()}, views: map[string]*View{}, absent: map[string]time.Time{}}
 	table.greeter.gateway, table.greeter.news = name, clock.NewBell()
 	table.greeter.reaches = func(_ context.Context, addr string) bool { return reaches(addr) }
 	go table.greeter.tell(ctx, func(news greetings) { _ = leader.followers.greeted(ctx, news) }) // It never fails.

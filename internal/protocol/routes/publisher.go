@@ -176,9 +176,6 @@ func (p *Publisher) watch(ctx context.Context, order watchOrder) (Delta, error) 
 	case <-ctx.Done():
 	}
 	delta := p.since(order.Version)
-	if !order.FrontDoors {
-		delta.closeFrontDoors()
-	}
 	if p.StoreLatency != nil {
 		delta.StoreLatency = p.StoreLatency()
 	}

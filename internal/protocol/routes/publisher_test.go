@@ -7,6 +7,8 @@ import (
 
 	"pgregory.net/rapid"
 
+	"sluice.dev/sluice/internal/base/clock"
+	"sluice.dev/sluice/internal/base/record"
 	"sluice.dev/sluice/internal/protocol/keyspace"
 	"sluice.dev/sluice/internal/protocol/lease"
 )
@@ -17,7 +19,7 @@ type follower struct {
 }
 
 func newFollower(t testing.TB) *follower {
-	return &follower{Table: &Table{life: t.Context(), views: map[string]*View{}, absent: map[string]time.Time{}}}
+	return &follower{Table: &Table{life: t.Context(), store: record.Store{Clock: clock.System()}, views: map[string]*View{}, absent: map[string]time.Time{}}}
 }
 
 func (f *follower) catchUp(p *Publisher) Delta {

@@ -32,7 +32,7 @@ type watchOrder struct {
 	Gateway string `json:"gateway,omitempty"`
 	// Unreached names the nodes for which requests wait, and to which the gateway can open no connection.
 	Unreached []string `json:"unreached,omitempty"`
-	// FrontDoors says that it knows Fleet.FrontDoor.
+	// FrontDoors is always true. A leader of 0.6.0 would otherwise have the gateway refuse fleets with routes or assets.
 	FrontDoors bool `json:"frontDoors,omitempty"`
 }
 

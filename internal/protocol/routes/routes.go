@@ -1,6 +1,6 @@
 // Package routes says which node holds each cell. The leading controller
-// publishes a table, and gateways follow it. Routes are hints: a wrong one costs
-// time, never a right answer.
+// publishes a table, and gateways follow it. A cell's node is a hint: a wrong one costs
+// time, never a right answer. A domain's fleet and a path's cell are not, so gateways know those under a lease.
 package routes
 
 import (
@@ -23,7 +23,9 @@ type Fleet struct {
 	Limits launch.Limits `json:"limits"`
 	// Domains has its further host names, with spaces between.
 	Domains string `json:"domains,omitempty"`
-	// FrontDoor is nil unless it has routes or assets.
+	// Newest is the number of its newest release.
+	Newest int `json:"newest,omitempty"`
+	// FrontDoor is nil unless it has had routes, or has assets.
 	FrontDoor *fleet.FrontDoor `json:"frontDoor,omitempty"`
 	// Preview marks a fleet whose nodes and lease records are untrusted.
 	Preview bool `json:"preview,omitempty"`
@@ -38,7 +40,7 @@ type Fleet struct {
 // Describe returns what a gateway needs to know of a fleet's record.
 func Describe(f fleet.Fleet) Fleet {
 	described := Fleet{
-		Name: f.Name, ID: f.ID, Depth: f.Depth, Limits: f.GatewayLimits().Launch(), FrontDoor: f.FrontDoor(),
+		Name: f.Name, ID: f.ID, Depth: f.Depth, Limits: f.GatewayLimits().Launch(), Newest: f.Newest().Number, FrontDoor: f.FrontDoor(),
 		Preview: f.Parent != "", Asleep: f.Progress.Asleep, Domains: strings.Join(f.Spec.Domains, " "),
 	}
 	switch {
@@ -48,15 +50,6 @@ func Describe(f fleet.Fleet) Fleet {
 		described.Unavailable = "the fleet has no release yet: run sluice deploy"
 	}
 	return described
-}
-
-// closeFrontDoors is the one place that refuses a gateway of protocol 6. That would let any path choose a cell, and serve no file.
-func (d Delta) closeFrontDoors() {
-	for i, changed := range d.Fleets {
-		if door := changed.Fleet.FrontDoor; door != nil && (len(door.Routes) > 0 || door.Assets != "") {
-			d.Fleets[i].Fleet.Unavailable = "the fleet has routes or assets, and this gateway is of Sluice 0.5.0: upgrade it"
-		}
-	}
 }
 
 // Delta brings a follower up to Version.

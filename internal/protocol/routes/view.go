@@ -2,6 +2,7 @@ package routes
 
 import (
 	"context"
+	"reflect"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -22,7 +23,8 @@ type View struct {
 	reread, waking pace
 	leaseReads     atomic.Uint64
 	damaged        atomic.Pointer[[]string]
-	domains        domainLease
+	domains        readLease[[]string]
+	router         router
 	// calls belongs to the goroutine that follows the leader.
 	calls calls
 
@@ -53,6 +55,9 @@ func newView(t *Table, f Fleet) *View {
 	v := &View{table: t, hints: map[keyspace.Range]*Hint{}, deepest: f.Depth}
 	v.life, v.remove = context.WithCancelCause(t.life)
 	v.fleet.Store(&f)
+	v.domains.view, v.domains.fetch = v, v.fetchDomains
+	v.router.lease.view, v.router.lease.fetch = v, v.fetchRouting
+	v.hear(routingOf(&f), nil)
 	return v
 }
 
@@ -121,7 +126,11 @@ func (v *View) put(route lease.Route) *Hint {
 }
 
 func (v *View) describe(f Fleet) {
-	if old := v.fleet.Swap(&f); old.Asleep == f.Asleep && old.Unavailable == f.Unavailable {
+	old := v.fleet.Swap(&f)
+	if news := routingOf(&f); !reflect.DeepEqual(news, routingOf(old)) { // A leader may lag behind what the gateway has read.
+		v.hear(news, func(known *heardRouting) bool { return known.Newest <= news.Newest })
+	}
+	if old.Asleep == f.Asleep && old.Unavailable == f.Unavailable {
 		return
 	}
 	v.mu.Lock()

@@ -37,18 +37,21 @@ const kinds = {
   "stale": "a read still gives the old answer after a write",
   "left behind": "something keeps running, or keeps memory, after the event",
   "exits": "the new release's process ended, or did not start",
+  "other cell": "the route's paths go to another cell or to none, and the data stays in the old cell",
   "unfinished": "the route has not been tried, so it may differ",
 };
 
 // key explains the paths and kinds in a table. What follows a path's first word is a place within that part.
 function key(differences) {
   const explain = (meanings, names) => [...new Set(names)].filter((name) => Object.hasOwn(meanings, name)).map((name) => h("span", null, h("b", null, name), `: ${meanings[name]}`));
-  return h("p.legend", null, explain(paths, differences.map((d) => d.path?.match(/^[a-z]+/)?.[0])), explain(kinds, differences.map((d) => d.kind)),
+  const sampled = differences.filter((d) => d.kind !== "other cell"); // There the path is the route's cell, and no part of an event.
+  return h("p.legend", null, explain(paths, sampled.map((d) => d.path?.match(/^[a-z]+/)?.[0])), explain(kinds, differences.map((d) => d.kind)),
     h("span", null, "Users' values are never shown."));
 }
 
 function table({ differences, unaccepted = 0 }) {
-  const row = (d, i) => [d.route, d.path, d.kind, d.old ?? "", d.new ?? "", `${count(d.samples)} of ${count(d.compared)}`, i < unaccepted ? "no" : "yes"];
+  const samples = (d) => d.kind === "other cell" ? "" : `${count(d.samples)} of ${count(d.compared)}`;
+  const row = (d, i) => [d.route, d.path, d.kind, d.old ?? "", d.new ?? "", samples(d), i < unaccepted ? "no" : "yes"];
   return h("table.wide.differences", null,
     h("tr", null, columns.map((name) => h("th", null, name))),
     differences.map((d, i) => h("tr", null, row(d, i).map((text, column) => h("td", { "data-label": columns[column] }, text)))));

@@ -73,7 +73,7 @@ func Plan(f *diagnose.Fleet, r fleet.Rollout, last Memo) Outcome {
 		return Outcome{Result: r.Comparison}
 	// Safeguard: comparing a rollback to a release that is not known to be good.
 	case r.Steps > 0 || f.Newest.SkipsStops():
-		return Outcome{}
+		return Outcome{Result: subjectOf(f, f.Newest.Number).routesAlone()}
 	}
 	return Of(f, f.Newest.Number, last)
 }

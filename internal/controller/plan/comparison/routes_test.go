@@ -13,12 +13,13 @@ func TestAPathThatLosesItsCellHoldsAReleaseThatIsNotCompared(t *testing.T) {
 		change func(f *fleet.Fleet, r *fleet.Release)
 		holds  bool
 	}{
-		"as it is":      {func(*fleet.Fleet, *fleet.Release) {}, true},
-		"urgent":        {func(_ *fleet.Fleet, r *fleet.Release) { r.Urgent = true }, true},
-		"accepted":      {func(_ *fleet.Fleet, r *fleet.Release) { r.Accept = fleet.Routes{rooms[0].Path} }, false},
-		"only reported": {func(f *fleet.Fleet, _ *fleet.Release) { f.Spec.Rollout.Compare = fleet.ReportOnDifference }, false},
-		"a rollback":    {func(_ *fleet.Fleet, r *fleet.Release) { r.RollbackTo, r.Watched = 1, true }, false},
-		"a preview":     {func(f *fleet.Fleet, _ *fleet.Release) { f.Parent = "site" }, false},
+		"as it is":        {func(*fleet.Fleet, *fleet.Release) {}, true},
+		"urgent":          {func(_ *fleet.Fleet, r *fleet.Release) { r.Urgent = true }, true},
+		"accepted":        {func(_ *fleet.Fleet, r *fleet.Release) { r.Accept = fleet.Routes{rooms[0].Path} }, false},
+		"only reported":   {func(f *fleet.Fleet, _ *fleet.Release) { f.Spec.Rollout.Compare = fleet.ReportOnDifference }, true},
+		"a rollback":      {func(_ *fleet.Fleet, r *fleet.Release) { r.RollbackTo, r.Watched = 1, true }, true},
+		"after a verdict": {func(f *fleet.Fleet, _ *fleet.Release) { f.Progress = f.Progress.After(1, fleet.Judged{Verdict: "bad"}) }, true},
+		"a preview":       {func(f *fleet.Fleet, _ *fleet.Release) { f.Parent = "site" }, false},
 		"one more route": {func(_ *fleet.Fleet, r *fleet.Release) {
 			r.Config.Routes = paths.Table{rooms[0], {Path: "/mcp", Cell: "tools"}}
 		}, false},

@@ -20,7 +20,7 @@ type Finish struct {
 // Finished says whether the release has just got every cell, and whether its rollout has just ended. Settled says
 // that every range is known to be where it will stay, and wanted whether the plan has a use for an empty node.
 func (s *State) Finished(settled bool, wanted func(*node) bool) Finish {
-	through := s.Open() && s.Phase != Rejected && !s.StandsAtStop()
+	through := s.Open() && s.Phase != Rejected && !s.StandsAtStop() && s.hasRoutesAccepted()
 	everywhere := !s.HasOld && len(s.f.Holders) > 0 && settled
 	if !through || !everywhere {
 		return Finish{}
@@ -31,6 +31,11 @@ func (s *State) Finished(settled bool, wanted func(*node) bool) Finish {
 	leftOver, served := s.leftOver(wanted), s.f.Arrived() >= 1
 	// Safeguard: a release has every cell before the old nodes are gone.
 	return Finish{Completed: served && s.Phase != Ending, Ended: served && leftOver == nil, LeftOver: leftOver}
+}
+
+// hasRoutesAccepted reports whether gateways may go by the release's routes, as they do once it is completed.
+func (s *State) hasRoutesAccepted() bool {
+	return len(s.f.Record.RouteMoves(s.f.Newest)) == 0 || s.Comparison != nil && !s.Comparison.MovesPaths()
 }
 
 // lastDoubt says why a release whose last range has moved may be about to get a verdict.

@@ -79,7 +79,7 @@ func (w *Fleets) Lead() *Listener {
 		w.Woken <- fleet
 		return nil
 	})
-	routes.MountDomains(mux, w.Store)
+	routes.MountRecords(mux, w.Store)
 	listener := w.Serve(cluster.Peers, mux)
 	Put(w, cluster.LeaderKey, cluster.Leader{Member: cluster.Member{Addr: listener.Addr().String()}, Epoch: 1})
 	return listener

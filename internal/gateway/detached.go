@@ -8,6 +8,7 @@ import (
 
 	"sluice.dev/sluice/internal/base/quota"
 	"sluice.dev/sluice/internal/protocol/link"
+	"sluice.dev/sluice/internal/protocol/sse"
 )
 
 // detached is a request that its node may turn out to serve outside a transaction.
@@ -47,6 +48,10 @@ func (d *detached) relay(w http.ResponseWriter, r *http.Request, l line, respons
 	d.tenant.metrics.answered(response.Status)
 	header := w.Header()
 	copyAnswer(header, response.Header, d.tenant.view.Fleet().Preview)
+	if hasToken(r.Header, "Accept", sse.ContentType) && isOfEvents(header) && hasBody(response.Status) && canBeAddedTo(header) {
+		s.events = sse.NewWriter(w, false)
+		header.Set(headerMarkedEnd, "true")
+	}
 	shareAcrossOrigins(header, r)
 	if header["Content-Type"] == nil {
 		header["Content-Type"] = nil // The node has guessed one if it could.
@@ -57,18 +62,30 @@ func (d *detached) relay(w http.ResponseWriter, r *http.Request, l line, respons
 		return
 	}
 	s.resetOnClose(true)
+	if d.sendParts(s) != nil {
+		s.abort()
+	}
+	d.from.Finish()
+	if s.endWhole(); s.events != nil {
+		_ = s.events.End() // A client that lacks it connects again.
+	}
+}
+
+// sendParts returns nil once it has sent the last.
+func (d *detached) sendParts(s *stream) error {
+	if s.events != nil {
+		defer s.keepAlive(d.from.Close)()
+	}
 	err := s.flush()
 	for err == nil {
 		var part []byte
 		if part, err = d.from.Part(); errors.Is(err, io.EOF) {
-			d.from.Finish()
-			s.endWhole()
-			return
+			return nil
 		} else if err == nil {
-			err = errors.Join(s.write(link.Message{Data: part}), s.flush())
+			err = errors.Join(s.write(link.Message{Data: part, Binary: true}), s.flush())
 		}
 	}
-	s.abort()
+	return err
 }
 
 // rest returns what sends the rest of an answer that streams.

@@ -5,12 +5,14 @@ import (
 	"errors"
 	"io"
 	"net/http"
+	"strings"
 	"sync/atomic"
 	"testing"
 
 	"sluice.dev/sluice/internal/base/rpc"
 	"sluice.dev/sluice/internal/protocol/courier/couriertest"
 	"sluice.dev/sluice/internal/protocol/link"
+	"sluice.dev/sluice/internal/protocol/sse"
 	"sluice.dev/sluice/internal/testkit"
 )
 
@@ -79,5 +81,30 @@ func TestADetachedAnswerIsPassedOnAtOnceAndEndsWithItsClient(t *testing.T) {
 	response.Body.Close()
 	if err := couriertest.Receive(t, left); !errors.Is(err, context.Canceled) {
 		t.Error(err)
+	}
+}
+
+func TestOnlyAWholeDetachedAnswerEndsInItsMark(t *testing.T) {
+	for _, kind := range []string{"text/plain", sse.ContentType} {
+		head := &link.Response{Outcome: link.Answered, Status: http.StatusOK, Header: http.Header{link.StreamHeader: {"true"}, "Content-Type": {kind}}}
+		w, _ := detaching(t, func(_ context.Context, claim int64, send func(...link.Piece)) error {
+			if send(link.BegunPiece(), link.ResponsePiece(head), link.PartPiece([]byte("data: a\n\n"))); claim%2 == 1 {
+				send(link.EndPiece())
+			}
+			return nil
+		})
+		for _, marks := range []string{endMark, endMark + singleMark} {
+			for _, whole := range []bool{true, false} {
+				r := w.request("notes", "/a/", "")
+				r.Header.Set("Accept", kind+marks)
+				response := testkit.Must(w.client.Do(r))
+				body, err := io.ReadAll(response.Body)
+				response.Body.Close()
+				mark := strings.Replace(response.Header.Get(headerMarkedEnd), "true", ":end\n", 1)
+				if mark == "" || (string(body) == "data: a\n\n"+mark) != whole || (err == nil) != whole {
+					t.Errorf("for %s%s, an answer that is whole (%t) has the mark %q, and is %q, %v", kind, marks, whole, mark, body, err)
+				}
+			}
+		}
 	}
 }

@@ -1,6 +1,8 @@
 package gateway
 
 import (
+	"crypto/rand"
+	"io"
 	"mime"
 	"net/http"
 	"strconv"
@@ -13,21 +15,75 @@ const (
 	// singleMark is what sluice/client appends to a request's Accept, to have one call of fetch be one exchange that it can see whole.
 	// A field of its own would need each app's leave to cross origins.
 	singleMark = ", sluice/exchange"
+	// endMark comes before that, or alone. It asks for a body without a length to end in the text of headerMarkedEnd.
+	endMark = ", sluice/end"
 	// headerRedirect has the status of a redirect that was sent as 200.
 	headerRedirect = "Sluice-Redirect"
 	// headerEmpty says that the body's one byte stands for none.
 	headerEmpty = "Sluice-Empty"
 )
 
-// answerFor takes the singleMark off a request, and returns what its answer is written to. The caller calls end once that is whole.
+// answerFor takes the marks off a request, and returns what its answer is written to. The caller calls end once that is whole.
 func answerFor(w http.ResponseWriter, r *http.Request) (_ http.ResponseWriter, end func()) {
-	accept := r.Header["Accept"]
-	if len(accept) != 1 || !strings.HasSuffix(accept[0], singleMark) {
-		return w, func() {}
+	end = func() {}
+	if len(r.Header["Accept"]) != 1 {
+		return w, end
 	}
-	r.Header.Set("Accept", strings.TrimSuffix(accept[0], singleMark))
-	a := &singleAnswer{ResponseWriter: w, head: r.Method == http.MethodHead}
-	return a, a.end
+	head := r.Method == http.MethodHead
+	accept, isSingle := strings.CutSuffix(r.Header["Accept"][0], singleMark)
+	accept, marksEnd := strings.CutSuffix(accept, endMark)
+	r.Header["Accept"][0] = accept
+	if isSingle {
+		single := &singleAnswer{ResponseWriter: w, head: head}
+		w, end = single, single.end
+	}
+	if marksEnd && !head {
+		marked := &markedAnswer{ResponseWriter: w, then: end}
+		w, end = marked, marked.end
+	}
+	return w, end
+}
+
+// markedAnswer ends a body that has no length with a random text, which its header names. After "Connection: close", which
+// any proxy may add, Node.js takes a body that is cut for a whole one. A stream of events has a mark of its own.
+type markedAnswer struct {
+	http.ResponseWriter
+	mark string
+	then func()
+}
+
+// Unwrap is for http.ResponseController.
+func (a *markedAnswer) Unwrap() http.ResponseWriter { return a.ResponseWriter }
+
+func (a *markedAnswer) WriteHeader(status int) {
+	if header := a.Header(); hasBody(status) && canBeAddedTo(header) && !isOfEvents(header) {
+		a.mark = rand.Text()
+		header.Set(headerMarkedEnd, a.mark)
+		header.Set("Cache-Control", "no-store") // No other client may get it in this form.
+		header.Add("Access-Control-Expose-Headers", headerMarkedEnd)
+	}
+	a.ResponseWriter.WriteHeader(status)
+}
+
+func (a *markedAnswer) end() {
+	if a.mark != "" {
+		_, _ = io.WriteString(a, a.mark) // It fails only if the client has gone.
+	}
+	a.then()
+}
+
+func hasBody(status int) bool {
+	return status != http.StatusNoContent && status != http.StatusResetContent && status != http.StatusNotModified
+}
+
+// canBeAddedTo reports whether the gateway may put bytes of its own into an answer's body.
+func canBeAddedTo(answer http.Header) bool {
+	return answer["Content-Length"] == nil && answer["Content-Encoding"] == nil
+}
+
+func isOfEvents(answer http.Header) bool {
+	kind, _, _ := mime.ParseMediaType(answer.Get("Content-Type"))
+	return kind == sse.ContentType
 }
 
 // singleAnswer works around two habits of browsers. They show a page nothing of a redirect, so it sends one as 200.
@@ -52,9 +108,7 @@ func (a *singleAnswer) WriteHeader(status int) {
 		header.Add("Access-Control-Expose-Headers", "Location, "+headerRedirect) // By itself this shares nothing, but a proxy may.
 		status = http.StatusOK
 	}
-	kind, _, _ := mime.ParseMediaType(header.Get("Content-Type"))
-	bodiless := a.head || status == http.StatusNoContent || status == http.StatusResetContent || status == http.StatusNotModified
-	if length := header.Get("Content-Length"); bodiless || length != "" && length != "0" || kind == sse.ContentType { // A stream of events ends in a mark.
+	if length := header.Get("Content-Length"); a.head || !hasBody(status) || length != "" && length != "0" || isOfEvents(header) { // A stream of events ends in a mark.
 		a.ResponseWriter.WriteHeader(status)
 	} else {
 		a.held = status

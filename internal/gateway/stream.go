@@ -3,7 +3,6 @@ package gateway
 import (
 	"bytes"
 	"context"
-	"mime"
 	"net/http"
 	"sync"
 	"sync/atomic"
@@ -49,7 +48,7 @@ func beginStream(w http.ResponseWriter, r *http.Request, l line, response *link.
 	if r.ProtoMajor == 2 {
 		s.out = &connOf(r).out
 	}
-	if kind, _, _ := mime.ParseMediaType(response.Header.Get("Content-Type")); kind == sse.ContentType {
+	if isOfEvents(response.Header) {
 		s.events = sse.NewWriter(w, len(response.Body) > 0 && !bytes.HasSuffix(response.Body, []byte("\n")))
 		if hasToken(r.Header, "Accept", sse.ContentType) {
 			w.Header().Set(headerMarkedEnd, "true")
@@ -128,7 +127,7 @@ func (s *stream) run(slot *quota.Share) {
 		s.abort()
 	}
 	s.endWhole()
-	if s.w.Header()[headerMarkedEnd] != nil {
+	if s.events != nil && s.w.Header()[headerMarkedEnd] != nil {
 		_ = s.events.End() // A client that lacks it connects again.
 	}
 }

@@ -19,7 +19,6 @@ func TestAHeldRequestRunsTwiceWithoutEachSafeguard(t *testing.T) {
 		{Removal: mutant.Removal{Safeguard: "a window that has closed stays closed", Old: "d.request.TimeLeft(so.unknown) <= 0", New: "false"}, Package: courier, Test: test},
 		{Removal: mutant.Removal{Safeguard: "no new window for a request with a key", Old: "d.keyed()", New: "false"}, Package: courier, Test: test},
 		{Removal: mutant.Removal{Safeguard: "no extension for a request with a key", Old: "!d.keyed()", New: "true"}, Package: courier, Test: "TestALostAttemptIsRetriedLateOnlyIfItsCellStillKnowsIt"},
-		{Removal: mutant.Removal{Safeguard: "wall clocks end the retries once an older node has had an attempt", Old: "!r.metOldNode", New: "true"}, Package: "../protocol/link", Test: "TestALateRetryDoesNotRun"},
 		{Removal: mutant.Removal{Safeguard: "a term stays once an attempt may have run", Old: "d.request.Retried", New: "false"}, Package: courier, Test: "TestARequestThatMayHaveRunIsNotDatedAgain"},
 		{Removal: mutant.Removal{Safeguard: "a move gives no new window to what may be a repeat", Old: "!moved.HasFreeKey()", New: "false"}, Package: courier, Test: "TestMovesDoNotHoldARepeatPastItsKey"},
 		{Removal: mutant.Removal{Safeguard: "no attempt after its term", Old: "q.HasEnded(c.View.BeganAge)", New: "false"}, Package: "./request", Test: "TestAnAttemptThatWaitsPastItsTermDoesNotRun"},

@@ -184,7 +184,7 @@ test("a write's redirect is returned, and not followed", async (t) => {
     const { url, seen } = await serve(t, ...steps);
     const answer = await send(url, { method: "POST", headers: { "Idempotency-Key": "mine", Accept: "text/html" } });
     assert.deepEqual([answer.status, answer.headers.get("Location"), answer.url, await answer.text()], [307, "/moved", url, "body"]);
-    assert.deepEqual([seen.length, seen[0]?.headers.accept], [steps.length, "text/html, sluice/exchange"]);
+    assert.deepEqual([seen.length, seen[0]?.headers.accept], [steps.length, "text/html, sluice/end, sluice/exchange"]);
   }
   await assert.rejects(send("http://127.0.0.1/", { method: "POST", redirect: "follow" }), /leave out the option/);
 });
@@ -241,7 +241,7 @@ test("a stream that lacks its promised mark has been cut", async (t) => {
   for await (const event of follow(url)) {
     got.push(event.data);
   }
-  assert.deepEqual([got, seen.length, seen[0]?.headers.accept], [["a", "b"], 2, "text/event-stream, sluice/exchange"]);
+  assert.deepEqual([got, seen.length, seen[0]?.headers.accept], [["a", "b"], 2, "text/event-stream, sluice/end, sluice/exchange"]);
 });
 
 test("an empty body is not whole if its header states a length", async (t) => {
@@ -356,4 +356,27 @@ test("a slow repeat is given up before its cell forgets the key", async (t) => {
   }
   await ended;
   assert.equal(Math.round(((givenUp[0] ?? 0) - began) / 60_000), 8);
+});
+
+test("a body that lacks its promised mark is not whole", async (t) => {
+  const header = { "Sluice-Node": "n", "Sluice-Marked-End": "MARK", Connection: "close" };
+  const { url, seen } = await serve(
+    t,
+    (answer) => answer.writeHead(200, header).write("half", () => answer.destroy()),
+    (answer) => answer.writeHead(200, header).end("half"),
+    (answer) => answer.writeHead(200, header).end("wholeMARK"),
+  );
+  const answer = await send(url, { method: "POST" });
+  assert.deepEqual([await answer.text(), answer.headers.has("Sluice-Marked-End"), seen.length], ["whole", false, 3]);
+});
+
+test("a repeat of a detached request ends at once as unknown", async (t) => {
+  const { url, seen } = await serve(t, lost, fromSluice(504, { "Sluice-Node": "n", "Sluice-Replayed": "true" }));
+  await assert.rejects(send(url, { method: "POST" }), UnknownOutcomeError);
+  assert.equal(seen.length, 2);
+});
+
+test("a redirect's bytes name the same path as they do to fetch", async (t) => {
+  const { url } = await serve(t, masked(303, Buffer.from("/rooms/café?é").toString("latin1")), fromApp(200));
+  assert.equal((await send(url)).url, `${url}rooms/caf%C3%A9?%C3%A9`);
 });

@@ -125,7 +125,7 @@ func TestAReleaseThatHasRescuedEveryCellStillWaitsIfItMovesPaths(t *testing.T) {
 	s := differing()
 	s.Record.Progress.Rollout.Comparison, s.Record.Spec.Rollout.Rehearse = nil, 0
 	s.Record.Releases[1].Config.Routes = paths.Table{{Path: "/rooms/{id}/*", Cell: "room.{id}"}}
-	s.Nodes = s.Nodes[:4]
+	s.Nodes, s.Mask = s.Nodes[:4], strings.Clone
 	for _, n := range s.Nodes {
 		n.Release, n.Report.Protocol = 2, paths.Since
 	}

@@ -97,7 +97,8 @@ func (a *answer) WriteHeader(status int) {
 
 // appendFraming decides how the body ends, and appends the fields that say so.
 func (a *answer) appendFraming(head []byte) []byte {
-	if a.last {
+	// After "close", Node.js would take a body without a length that is cut for a whole one. So only a handler says that of such a body.
+	if a.last && (a.header["Content-Length"] != nil || !allowsBody(a.status) || a.header.Get("Connection") == "close") {
 		head = append(head, "Connection: close\r\n"...)
 	}
 	if !allowsBody(a.status) {

@@ -313,6 +313,7 @@ func TestAPanicBreaksTheAnswerOff(t *testing.T) {
 func TestClosingLetsRequestsFinishUntilTheGraceIsOver(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		p, front := serve(t, true, func(w http.ResponseWriter, r *http.Request) {
+			w.Header().Set("Content-Length", "0")
 			if time.Sleep(time.Second); r.Method == http.MethodPost {
 				<-r.Context().Done()
 			}
@@ -332,6 +333,19 @@ func TestClosingLetsRequestsFinishUntilTheGraceIsOver(t *testing.T) {
 			if time.Since(began) != want || (conn == busy) != (strings.Count(said, "200 OK") == 1 && strings.Contains(said, "Connection: close")) {
 				t.Errorf("connection %d ended after %v with %q", i, time.Since(began), said)
 			}
+		}
+	})
+}
+
+func TestClosingIsNotSaidOfABodyWithoutALength(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		p, front := serve(t, true, func(http.ResponseWriter, *http.Request) { time.Sleep(time.Second) })
+		conn := p.dial()
+		testkit.Must(io.WriteString(conn, get+get))
+		synctest.Wait()
+		_ = front.Close()
+		if said := string(testkit.Must(io.ReadAll(conn))); strings.Count(said, "200 OK") != 1 || strings.Contains(said, "Connection: close") {
+			t.Errorf("the connection ended with %q", said)
 		}
 	})
 }

@@ -174,7 +174,7 @@ func (s *Server) Serve(ctx context.Context, r *link.Request) (*link.Response, er
 		if err != nil {
 			return nil, err
 		}
-		s.tried.Note(k, r, rejection)
+		s.tried.Note(ctx, k, r, rejection)
 		if rejection != nil {
 			s.Counts.Rejected.Add(1)
 			if s.OnRejected != nil {

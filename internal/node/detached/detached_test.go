@@ -5,10 +5,12 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"math/rand/v2"
 	"net/http"
 	"strings"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"sluice.dev/sluice"
 	"sluice.dev/sluice/internal/node/celldb/fencedb"
@@ -167,7 +169,7 @@ func TestARequestNeverRunsTwice(t *testing.T) {
 	want(t, claim(t.Context()).Rest(), "200 1")
 	want(t, claim(t.Context()).Rest(), "moved")
 	w.RollOut()
-	want(t, w.Detach(Keyed(w.Request("a", "/d"), "k")).Rest(), "409 a detached request with this Idempotency-Key has begun")
+	want(t, w.Detach(Keyed(w.Request("a", "/d"), "k")).Rest(), "504 a detached request with this Idempotency-Key may have run")
 	want(t, w.Detach(Keyed(w.Request("a", "/d?other"), "k")).Rest(), "422")
 	want(t, w.Detach(w.Request("a", "/d")).Rest(), "200 2")
 }
@@ -210,4 +212,63 @@ func TestACellThatHasLeftItsClusterServesNoDetachedRequest(t *testing.T) {
 	close(left)
 	want(t, d.Rest(), "200 true")
 	want(t, w.Detach(w.Request("a", "/d")).Rest(), "410")
+}
+
+func TestAnOverwriteAtItsCellsNewNodeEndsARequest(t *testing.T) {
+	w := NewWorld(t, serving(func(w http.ResponseWriter, r *http.Request) {
+		say(w, "begun")
+		select {
+		case <-r.Context().Done():
+		case <-time.After(time.Minute):
+		}
+	}), func(l *launch.Limits) { l.GraceMillis = 3_600_000 })
+	w.Expect(w.Request("a", "/add"), "200 n=1")
+	d := w.Detach(w.Request("a", "/d"))
+	want(t, d.Part(), "begun")
+	w.Link()
+	w.RollOut()
+	w.Expect(w.Request("a", "/delete"), "200")
+	want(t, d.Rest(), "200  (broken off)")
+}
+
+func TestWhatFollowsADetachedRedirectIsNotToldThatNothingRan(t *testing.T) {
+	w := NewWorld(t, serving(http.RedirectHandler("/read", http.StatusSeeOther).ServeHTTP))
+	for _, method := range []string{http.MethodPost, http.MethodGet} {
+		keyed := func(method, path string) *link.Request {
+			r := Keyed(w.Request("a", path), "key of "+method)
+			r.Method = method
+			return r
+		}
+		for _, answer := range []string{"303", "504"} {
+			first, next := keyed(method, "/d"), keyed(method, "/read")
+			next.Method = http.MethodGet
+			want(t, w.Detach(first).Rest(), answer)
+			w.Expect(next, "200")
+		}
+	}
+}
+
+// Whatever is lost on the way, a key's request runs at most once, and is never said to have run or not to have run unless that is so.
+func TestNoStatusContradictsWhatRan(t *testing.T) {
+	var runs atomic.Int64
+	w := NewWorld(t, serving(func(http.ResponseWriter, *http.Request) { runs.Add(1) }))
+	for seed := range uint64(12) {
+		draw, before := rand.New(rand.NewPCG(seed, 0)), runs.Load()
+		for range 4 {
+			claim := w.Ticket(Keyed(w.Request("a", "/d"), fmt.Sprint("key ", seed)))
+			switch draw.IntN(6) {
+			case 0:
+				continue // The ticket is lost.
+			case 1:
+				w.RollOut()
+			case 2:
+				w.Expect(w.Request("a", "/delete"), "200")
+			}
+			had := runs.Load() - before
+			status, _, _ := strings.Cut(claim(t.Context()).Rest(), " ")
+			if has := runs.Load() - before; has > 1 || (status == "200") != (has > had) || status != "200" && status != "504" && status != "moved" {
+				t.Fatalf("seed %d: got %s, with %d runs before and %d after", seed, status, had, has)
+			}
+		}
+	}
 }

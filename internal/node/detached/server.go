@@ -88,7 +88,7 @@ func (s *Server) Offer(ctx context.Context, q *request.Attempt) (*link.Response,
 			t.release()
 		}
 	})
-	a := reply.Own(stamp, http.StatusServiceUnavailable, "the request is detached, which needs a gateway of Sluice 0.6.0")
+	a := reply.Own(stamp, http.StatusServiceUnavailable, "the request is detached, and its ticket was not claimed")
 	response := a.ResponseUnseen(&link.Request{}) // The claim looks at the cell.
 	response.Header.Set(link.TicketHeader, name)
 	return response, nil

@@ -21,7 +21,8 @@ type beginning struct {
 	stamp reply.Stamp
 }
 
-const begunBefore = "a detached request with this Idempotency-Key has begun, and its answer cannot be sent again"
+// mayHaveBegun goes with 504. It is recorded before the app runs, and a node that dies cannot say whether the app did.
+const mayHaveBegun = "a detached request with this Idempotency-Key may have run, and does not run again"
 
 // mayBeDetached is false for a WebSocket's handshake.
 func (q *Attempt) mayBeDetached() bool { return q.program.App.Has(app.OnDetached) && q.Socket.Op == 0 }
@@ -102,7 +103,9 @@ func (q *Attempt) recordBeginning(c *kernel.Call) (reply.Answer, error) {
 	case !q.keyed():
 		return reply.Answer{}, q.fence(c)
 	}
-	return reply.Answer{}, q.remember(c, before, reply.Own(c.Stamp(), http.StatusConflict, begunBefore), true)
+	unknown := reply.Own(c.Stamp(), http.StatusGatewayTimeout, mayHaveBegun)
+	unknown.LeadsOn = true // Its answer may be a redirect.
+	return reply.Answer{}, q.remember(c, before, unknown, true)
 }
 
 // ServeDetached runs App.Serve in the call of a task.

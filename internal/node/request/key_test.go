@@ -10,7 +10,6 @@ import (
 
 	. "sluice.dev/sluice/internal/node/nodetest"
 	"sluice.dev/sluice/internal/protocol/link"
-	"sluice.dev/sluice/internal/testkit"
 )
 
 func TestAKeyIsNotReplayedToACallerWhoDiffersInAnyHeader(t *testing.T) {
@@ -203,12 +202,19 @@ func TestAdmitMayRedirectWhatFollowsAWritesRedirect(t *testing.T) {
 	}
 }
 
-func TestDATA25ARejectedRepeatIsNotLedAwayAfterAMove(t *testing.T) {
+func TestARejectedRepeatIsNotLedAwayAfterAMove(t *testing.T) {
 	w := NewWorld(t, signInApp())
 	w.Expect(Keyed(w.Request("a", "/"), randomKey), "200 n=1.")
+	w.Expect(Keyed(w.Request("a", "/"), "guessed"), "200 n=2.")
 	w.RollOut()
-	to := w.Expect(with(Keyed(w.Request("a", "/"), randomKey), "Token", "old"), "303").Header.Get("Location")
-	testkit.KnownIssue(t, to != "", "the repeat of a saved write is led to %q", to)
+	if got := w.Expect(with(Keyed(w.Request("a", "/"), randomKey), "Token", "old"), "303").Header; got["Location"] != nil || got.Get("Sluice-Tried") != "true" {
+		t.Errorf("the repeat of a saved write is rejected with %v", got)
+	}
+	for _, key := range []string{"guessed", "unused"} {
+		if got := w.Expect(with(Keyed(w.Request("a", "/"), key), "Token", "old"), "303").Header; got["Location"] == nil || got.Get("Sluice-Tried") == "true" {
+			t.Errorf("a stranger with the key %q is rejected with %v", key, got)
+		}
+	}
 }
 
 func TestAWriteMayFollowARedirectToTheSamePathElsewhere(t *testing.T) {

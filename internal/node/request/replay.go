@@ -110,8 +110,8 @@ func (q *Attempt) remember(c *kernel.Call, before past, a reply.Answer, effect b
 		} else if before.onward {
 			name = append(name, onwardMark...)
 		}
-		a.LeadsOn = effect && isRedirect(e.status) && !isFetch(q.Method)
 		a.RequestID, a.Digest, a.Written = q.ID, q.key.digests.encode(), max(time.Now().Unix(), q.SenderWall.Unix(), q.program.Calendar.Now().Unix())
+		a.LeadsOn = (a.LeadsOn || effect && isRedirect(e.status)) && !isFetch(q.Method)
 	}
 	// A retry's record must stop the attempts that are still on their way.
 	a.Disposable = !effect && a.Status < http.StatusBadRequest && !q.Retried
@@ -201,7 +201,7 @@ func (q *Attempt) recallKey(c *kernel.Call) (p past, _ error) {
 	case late:
 		p.Answer = lateRepeat(c.Stamp(), other, q.Retried)
 	case other == nil:
-	case p.onward, redirects, isRedirect(other.Status) && isFetch(q.Method):
+	case p.onward, redirects, mayHaveRedirected(*other) && isFetch(q.Method):
 		p.onward, p.spent = true, true
 	case detoured && other.Status != 0:
 		stub, err := reply.DecodeKeyed(other.Stub(""))
@@ -210,6 +210,11 @@ func (q *Attempt) recallKey(c *kernel.Call) (p past, _ error) {
 		p.Answer = answerTo(c.Stamp(), errKeyReused, p.Answer)
 	}
 	return p, nil
+}
+
+// mayHaveRedirected is true of a detached request's record too, which does not know its answer.
+func mayHaveRedirected(a reply.Answer) bool {
+	return isRedirect(a.Status) || a.Status == http.StatusGatewayTimeout
 }
 
 // claimed returns the records under the request's key that are its business: the cell's, those that a purge has taken out, and those that it carries.

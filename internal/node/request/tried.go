@@ -1,15 +1,21 @@
 package request
 
 import (
+	"cmp"
+	"context"
+	"errors"
 	"fmt"
 	"strings"
 	"sync"
 	"time"
 
 	"github.com/cespare/xxhash/v2"
+	"golang.org/x/time/rate"
 
 	"sluice.dev/sluice/internal/node/app"
 	"sluice.dev/sluice/internal/node/kernel"
+	"sluice.dev/sluice/internal/node/reply"
+	"sluice.dev/sluice/internal/node/sched"
 	"sluice.dev/sluice/internal/protocol/link"
 )
 
@@ -17,19 +23,23 @@ const (
 	triedHeader = "Sluice-Tried"
 	// leastTried is how many of the last requests Tried has at least, each as two sums.
 	leastTried = 1 << 16
+	// A node looks into at most looksPerSecond cells for rejections, and waits for each for lookTime.
+	looksPerSecond, lookTime = 50, 2 * time.Second
 )
 
 // Tried has the keys of the requests that were admitted last. A browser repeats a request unasked if its connection breaks, and
-// a rejection may not look at the cell. So only this can tell the client that the request may have taken effect all the same.
+// strangers must not make a node read any cell. So as a rule only this can tell the client that the request may have taken effect all the same.
 type Tried struct {
 	mu           sync.Mutex
 	newer, older map[uint64]bool
 	// turned is when older got its last key, and forgotten when the keys before those did. Each is zero if there were none.
 	turned, forgotten time.Time
+	// looks is made at its first use.
+	looks *rate.Limiter
 }
 
 // Note takes what Admit has made of a request. It tells a rejected one that it was admitted before, or else for how long it surely was not.
-func (t *Tried) Note(k *kernel.Live, r *link.Request, rejection *link.Response) {
+func (t *Tried) Note(ctx context.Context, k *kernel.Live, r *link.Request, rejection *link.Response) {
 	text := r.Header.Get(keyHeader)
 	if text == "" || !isRandom(text) && !k.App.Has(app.OnAdmit) {
 		return
@@ -42,8 +52,18 @@ func (t *Tried) Note(k *kernel.Live, r *link.Request, rejection *link.Response) 
 	case rejection == nil:
 		t.add(sum, repeat)
 	case rejection.Outcome == link.Answered:
-		rejection.Header.Set(triedHeader, t.describe(sum, k.Engine.HeldFor(r.Cell)))
-		if t.has(repeat) { // A client that followed a redirect would never see that header.
+		known := t.knownFor(k.Engine.HeldFor(r.Cell))
+		tried, mayRepeat := t.has(sum), t.has(repeat)
+		if !tried && known < reply.KeyLifetime && !isFetch(r.Method) && rejection.Header["Location"] != nil {
+			var err error
+			tried, err = t.lookInCell(ctx, k, r)
+			mayRepeat = tried || err != nil
+		}
+		rejection.Header.Set(triedHeader, "true")
+		if !tried {
+			rejection.Header.Set(triedHeader, fmt.Sprint("false; within=", known.Milliseconds()))
+		}
+		if mayRepeat { // A client that followed a redirect would never see that header.
 			rejection.Header.Del("Location")
 			rejection.Header.Del(link.LocationHeader)
 		}
@@ -68,12 +88,46 @@ func (t *Tried) has(sum uint64) bool {
 	return t.newer[sum] || t.older[sum]
 }
 
-// describe is told for how long the node has had the key's cell.
-func (t *Tried) describe(sum uint64, known time.Duration) string {
+// knownFor says how far back it has every key of a cell that the node has held for some time.
+func (t *Tried) knownFor(held time.Duration) time.Duration {
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	if t.newer[sum] || t.older[sum] {
-		return "true"
+	return min(held, time.Since(t.forgotten))
+}
+
+var errTooManyLooks = errors.New("too many rejections have looked into cells")
+
+func (t *Tried) mayLook() bool {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	if t.looks == nil {
+		t.looks = rate.NewLimiter(looksPerSecond, looksPerSecond)
 	}
-	return fmt.Sprint("false; within=", min(known, time.Since(t.forgotten)).Milliseconds())
+	return t.looks.Allow()
+}
+
+// lookInCell reports whether the cell has answered an earlier try of a write, as under another node. Whoever guesses a key learns nothing.
+func (t *Tried) lookInCell(ctx context.Context, k *kernel.Live, r *link.Request) (bool, error) {
+	if !t.mayLook() {
+		return false, errTooManyLooks
+	}
+	ctx, cancel := context.WithTimeout(ctx, lookTime)
+	defer cancel()
+	q := &Attempt{Request: r, program: k.Program, key: keyOf(r, false, "")}
+	tried, proof, err := kernel.Read(ctx, k, sched.Request, r.Cell, kernel.ReadJob[bool]{Job: kernel.Job[bool]{Run: q.hasBeenAnswered}})
+	if err == nil {
+		err = kernel.Prove(ctx, proof)
+	}
+	return tried && err == nil, err
+}
+
+func (q *Attempt) hasBeenAnswered(c *kernel.Call) (bool, error) {
+	records, err := q.recordsOf(c, func(name []byte) bool { return !reply.IsDetourName(name) })
+	for _, record := range records {
+		a, undecoded := reply.DecodeKeyed(record.Record)
+		if err = cmp.Or(err, undecoded); a.Status != 0 && (q.key.random || q.repeats(a, false)) {
+			return true, nil
+		}
+	}
+	return false, err
 }

@@ -24,6 +24,8 @@ func (rn *Runner) Stay(cell string) (leave func()) {
 type Detached struct {
 	cell string
 	own  running
+	// joined is a reading of the kernel's clock.
+	joined time.Duration
 }
 
 // NewDetached returns one that has yet to join its cell.
@@ -33,7 +35,7 @@ func (rn *Runner) NewDetached(cell string) *Detached {
 
 // Join is called in the cell's turn. It returns a context that ends when the cell moves, or is deleted, replaced or restored.
 func (d *Detached) Join(c *kernel.Call) (life context.Context) {
-	d.own.life = d.own.runner.lives.of(c.View.Tenure(), d.cell)
+	d.own.life, d.joined = d.own.runner.lives.of(c.View.Tenure(), d.cell), d.own.runner.kernel.Clock.Now()
 	return d.own.life
 }
 
@@ -44,16 +46,32 @@ func (*Detached) Name() string { return "Serve" }
 func (d *Detached) Run(ctx context.Context, end context.CancelCauseFunc, cause tracing.Cause, run func(context.Context, *kernel.Call) error) error {
 	k, life := d.own.runner.kernel, d.own.life
 	defer context.AfterFunc(life, func() {
-		why := context.Cause(life)
-		if !errors.Is(why, errLifeOver) {
-			why = errGraceOver
+		grace := time.Duration(k.Limits.GraceMillis) * time.Millisecond
+		if !errors.Is(context.Cause(life), errLifeOver) {
+			end(d.awaitEndAfterMove(ctx, grace))
+			return
 		}
-		if errors.Is(why, errGraceOver) || d.own.deletes.Load() { // One that deletes its own cell has yet to answer.
-			_ = clock.Sleep(ctx, k.Clock, time.Duration(k.Limits.GraceMillis)*time.Millisecond) // Either end is that of the grace.
+		if d.own.deletes.Load() { // One that deletes its own cell has yet to answer.
+			_ = clock.Sleep(ctx, k.Clock, grace) // Either end is that of the grace.
 		}
-		end(why)
+		end(errLifeOver)
 	})()
 	return k.RunTask(ctx, kernel.Proved{}, kernel.Task{Cell: d.cell, Cause: cause, Closure: d, State: &d.own, Run: run})
+}
+
+// awaitEndAfterMove returns why a request whose cell has moved may go on no longer.
+func (d *Detached) awaitEndAfterMove(ctx context.Context, grace time.Duration) error {
+	rn := d.own.runner
+	ctx, end := context.WithCancel(ctx)
+	defer end()
+	go func() {
+		defer end()
+		_ = clock.Sleep(ctx, rn.kernel.Clock, grace) // Either end is that of the grace.
+	}()
+	if rn.awaitOverwrite(ctx, d.cell, d.joined) {
+		return errLifeOver
+	}
+	return errGraceOver
 }
 
 func (r *running) hasMoved() bool {

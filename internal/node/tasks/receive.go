@@ -17,6 +17,9 @@ func (rn *Runner) Hear(r *link.Request) (answered func()) {
 
 // Receive takes in a task's progress, and then its result.
 func (rn *Runner) Receive(ctx context.Context, r *link.Request) (*link.Response, error) {
+	if delivery.SenderOf(r.Body) == detachedSender {
+		return rn.tellOfOverwrite(ctx, r)
+	}
 	waiting := &rn.ownNews
 	if relayed := r.Node != ""; relayed {
 		waiting = &rn.relayedNews

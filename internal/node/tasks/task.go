@@ -27,6 +27,8 @@ type Runner struct {
 	fireTimer func(cell string)
 	// lives is for tasks from sluice.Go, and afterlives for those that a deletion starts, which only their cell's departure ends.
 	lives, afterlives *lives
+	// overwrites is for detached requests on other nodes.
+	overwrites overwrites
 	// News from other nodes has lines of its own. Those nodes give up when a cell takes nothing of theirs, and this one's tasks may never pause.
 	ownNews, relayedNews lines
 }
@@ -72,6 +74,7 @@ func Go(c *kernel.Call, task app.Closure) {
 func (rn *Runner) Committed(c *kernel.Call, proof engine.Proof) {
 	cell, tenure := c.Cell, c.View.Tenure()
 	if c.Overwrites {
+		rn.overwrites.note(cell, rn.kernel.Clock.Now())
 		rn.lives.end(cell)
 		rn.roster.recheck(cell)
 	}

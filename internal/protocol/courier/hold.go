@@ -45,7 +45,6 @@ func (d *delivery) holdOn(so *tally) bool {
 }
 
 // beginAgain follows a move before which nothing has happened, so that a long handler gets its whole time again.
-// A node of protocol 6 has left the request undated, and does not say whether it had begun.
 func (d *delivery) beginAgain(moved *link.Response) {
 	// Safeguard: a move gives no new window to what may be a repeat.
 	if d.keyed() && d.request.IsDated() && !moved.HasFreeKey() {

@@ -40,6 +40,7 @@ func ParseFile(data []byte) (File, error) {
 	if len(file.Groups) == 0 {
 		file.Groups = nil
 	}
+	file.Assets = file.Assets.cleaned()
 	if lines["nodes.max"] == 0 {
 		file.Nodes.Max = file.Nodes.Min
 	}

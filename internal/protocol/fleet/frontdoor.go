@@ -3,7 +3,9 @@ package fleet
 import (
 	"fmt"
 	"io/fs"
+	"path"
 	"slices"
+	"strings"
 
 	"sluice.dev/sluice/internal/protocol/paths"
 )
@@ -17,12 +19,23 @@ type Assets struct {
 	Fallback string `json:"fallback,omitempty" yaml:"fallback"`
 }
 
+// cleaned takes the usual spellings, such as ./public/ for the folder and /index.html for the fallback.
+func (a Assets) cleaned() Assets {
+	if a.Dir != "" {
+		a.Dir = path.Clean(a.Dir)
+	}
+	if a.Fallback != "" {
+		a.Fallback = path.Clean(strings.TrimPrefix(a.Fallback, "/"))
+	}
+	return a
+}
+
 // frontDoorProblem is like problem. Dir may not leave the app's folder, or whoever applies a file could read a deployer's disk.
 func (f File) frontDoorProblem() (key, want string) {
-	isInside := func(path string) bool { return fs.ValidPath(path) && path != "." }
+	isInside := func(name string) bool { return fs.ValidPath(name) && name != "." }
 	switch {
 	case f.Assets != Assets{} && !isInside(f.Assets.Dir):
-		return "assets.dir", "want a folder inside the app's, such as public or web/dist"
+		return "assets.dir", "want a folder inside the app's, such as public or web/dist: not the app's own, whose source would be public, and no path that begins with / or .."
 	case f.Assets.Fallback != "" && !isInside(f.Assets.Fallback):
 		return "assets.fallback", "want a file inside that folder, such as index.html"
 	case len(f.Routes) > paths.MostRoutes:

@@ -17,10 +17,26 @@ func TestAFileWithABadFrontDoorIsRefused(t *testing.T) {
 		"assets: {fallback: index.html}":             "assets.dir",
 		"assets: {dir: public, fallback: ../a}":      "assets.fallback",
 		`routes: [{path: "/a/{id}", cell: "{who}"}]`: "routes[0].cell: the path has no {who}",
+		"routes: [{path: a/b, cell: a}]":             "begins with a slash",
+		`routes: [{path: "/a/:id", cell: "{id}"}]`:   "with its braces",
+		`routes: [{path: "/a/{a-b}", cell: a}]`:      "{a-b} is no name",
+		`routes: [{path: "/a/{b...}", cell: a}]`:     "write a last *",
+		`routes: [{path: "/a/**", cell: a}]`:         "write a last *",
+		"routes: [{path: /a/{id}, cell: a}]":         "quot",
+		"routes:\n- path: /a/{id}\n  cell: {id}":     "quot",
+		"assets: {dir: a/../..}":                     "assets.dir",
 		"routes: [{cell: a}]":                        "routes[0].path",
 	} {
 		if _, err := ParseFile([]byte("name: notes\n" + file)); err == nil || !strings.Contains(err.Error(), want) {
 			t.Errorf("%s: got %v, want %q", file, err, want)
+		}
+	}
+}
+
+func TestAssetsTakeTheUsualSpellings(t *testing.T) {
+	for _, assets := range []string{"{dir: ./web/dist, fallback: ./index.html}", "{dir: web/dist/, fallback: /index.html}"} {
+		if file, err := ParseFile([]byte("name: notes\nassets: " + assets)); err != nil || file.Assets != (Assets{"web/dist", "index.html"}) {
+			t.Errorf("%s: got %+v, %v", assets, file.Assets, err)
 		}
 	}
 }

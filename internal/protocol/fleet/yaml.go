@@ -14,6 +14,8 @@ import (
 	"go.yaml.in/yaml/v3"
 	"golang.org/x/text/encoding/unicode"
 	"golang.org/x/text/transform"
+
+	"sluice.dev/sluice/internal/base/lazy"
 )
 
 func readTree(data []byte) (*yaml.Node, error) {
@@ -77,6 +79,9 @@ func onlyDocument(data []byte) (*yaml.Node, error) {
 	}
 }
 
+// unquotedName finds a route's {name} where YAML takes it for a mapping: at the start of a value, or inside braces.
+var unquotedName = lazy.Regexp(`\b(path|cell): *\{|\{.*\b(path|cell): *[^ "',}]*\{`)
+
 // likelyCause names what pasting or an editor may have put in a file that is not YAML.
 func likelyCause(text string) string {
 	for i, line := range strings.Split(text, "\n") {
@@ -87,6 +92,8 @@ func likelyCause(text string) string {
 			return fmt.Sprintf(" (line %d: a comment begins with #, not //)", i+1)
 		case strings.HasPrefix(line, "```"):
 			return fmt.Sprintf(" (line %d is a Markdown fence: remove it)", i+1)
+		case unquotedName().MatchString(line):
+			return fmt.Sprintf(" (line %d: put a path or a cell that has a {name} in quotes)", i+1)
 		case strings.Contains(line, "\u00a0"):
 			return fmt.Sprintf(" (line %d has a no-break space: type an ordinary one)", i+1)
 		}

@@ -72,8 +72,6 @@ type link struct {
 	epoch epoch
 	// near says that the node may share this machine's clocks.
 	near bool
-	// old says that the node speaks only protocol 6. It refuses a request that has a field of a later one.
-	old bool
 }
 
 // Do makes one attempt. If ctx ends first, the outcome is Unknown or Unreached.
@@ -94,9 +92,6 @@ func (c *Client) Do(ctx context.Context, addr string, request *Request, reserve 
 	} else if l.err != nil {
 		return &Response{Outcome: Unreached, Reason: l.err.Error()}
 	}
-	if response := l.fit(request); response != nil {
-		return response
-	}
 	if request.doubt = 0; l.near && c.Doubt != nil {
 		request.doubt = c.Doubt()
 	}
@@ -105,23 +100,6 @@ func (c *Client) Do(ctx context.Context, addr string, request *Request, reserve 
 		return &Response{Outcome: Unreached, Reason: response.Reason}
 	}
 	return response
-}
-
-// fit is the one place that keeps from a node of protocol 6 what it does not know. It returns nil if the attempt can be made.
-func (l *link) fit(request *Request) *Response {
-	request.toOldNode, request.metOldNode = l.old, l.old || request.Retried && request.metOldNode
-	switch {
-	case !l.old:
-	case request.Errand == KeyLook:
-		return &Response{Outcome: Answered, Status: http.StatusOK, Body: request.keyRecords}
-	case request.Routed:
-		return refusal(errors.New("the cell is on a program of Sluice 0.5.0, which knows no routes"))
-	case len(request.keyRecords) > 0:
-		return refusal(errors.New("the cell has moved to a program of Sluice 0.5.0, which cannot tell whether this slow upload is a repeat"))
-	case !request.Retried: // Nobody will have checked its term.
-		request.term = term{}
-	}
-	return nil
 }
 
 // Silence is how long ago the node at addr was last heard. It is long if there is no link.
@@ -220,7 +198,6 @@ func (l *link) handshake(ctx context.Context, conn net.Conn, authorized http.Hea
 	}
 	hello, err := (&frameReader{in: in}).read()
 	l.epoch, l.near = parseEpoch(response.Header, hello.stamp), isNear(response.Header, thisMachine())
-	l.old = rpc.NewestProtocol(response.Header) < 7
 	return io.MultiReader(io.LimitReader(in, int64(in.Buffered())), conn), hello, err
 }
 

@@ -136,14 +136,12 @@ func (r *Request) encode(e *encoder) ([]byte, []Message) {
 	e.uint(uint64(r.doubt))
 	e.crowding(r.Socket.Crowding)
 	e.bool(r.Extended)
-	if !r.toOldNode {
-		e.bool(r.term.dated)
-		e.uint(uint64(r.term.ends))
-		*e = codec.AppendBytes(*e, r.keyRecords)
-		if r.Routed {
-			e.bool(true)
-			e.strings(r.Mount)
-		}
+	e.bool(r.term.dated)
+	e.uint(uint64(r.term.ends))
+	*e = codec.AppendBytes(*e, r.keyRecords)
+	if r.Routed {
+		e.bool(true)
+		e.strings(r.Mount)
 	}
 	return r.Body, nil
 }
@@ -164,19 +162,9 @@ func decodeRequest(head []byte) (*Request, error) {
 		r.NoStream, r.Socket.Short = r.Socket.Short, false
 	}
 	r.Inbound, r.Header = d.inbound(), d.header()
-	if d.More() { // A sender of protocol 6 leaves out the fields after its last that is set.
-		r.expected = time.Duration(d.Uint())
-	}
-	if d.More() {
-		r.doubt = time.Duration(d.Uint())
-	}
-	if d.More() {
-		r.Socket.Crowding = d.crowding()
-	}
-	r.Extended = d.More() && d.bool()
-	if d.More() {
-		r.term, r.keyRecords = term{d.bool(), d.duration()}, d.Bytes()
-	}
+	r.expected, r.doubt = time.Duration(d.Uint()), time.Duration(d.Uint())
+	r.Socket.Crowding, r.Extended = d.crowding(), d.bool()
+	r.term, r.keyRecords = term{d.bool(), d.duration()}, d.Bytes()
 	if r.Routed = d.More() && d.bool(); r.Routed && d.More() {
 		r.Mount = d.string()
 	}
@@ -224,7 +212,7 @@ func (r *Response) encode(e *encoder) ([]byte, []Message) {
 			e.strings(m.To)
 		}
 	}
-	if r.age > 0 { // A gateway of protocol 6 is never told one.
+	if r.age > 0 {
 		e.uint(uint64(r.age))
 	}
 	return r.Body, r.Messages

@@ -39,15 +39,14 @@ func (e epoch) at(up time.Duration) time.Time {
 
 // left returns what is left of the request's window, given the time on its node's wall clock.
 // A hypervisor's pause may stop every clock of the gateway's, but not those of the nodes that forget the request meanwhile.
-// Those clocks stand in for a term, unless each attempt has had one.
+// Those clocks stand in for the term of a request that is not dated.
 func (r *Request) left(nodeWall time.Time) time.Duration {
 	if !r.Retried {
 		r.firstSent = nodeWall
 	}
 	// No attempt is on its way for longer than a RetryWindow, since an undated record of a later one must outlast it.
 	left := min(r.TimeLeft(r.Retried), max(r.Window.Left(), RetryWindow))
-	// Safeguard: wall clocks end the retries once an older node has had an attempt.
-	if r.term.dated && !r.metOldNode || r.firstSent.IsZero() || nodeWall.IsZero() {
+	if r.term.dated || r.firstSent.IsZero() || nodeWall.IsZero() {
 		return left
 	}
 	return min(left, r.firstSent.Add(latestRetry+r.extension()).Sub(nodeWall))

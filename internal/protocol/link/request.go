@@ -75,16 +75,12 @@ type Request struct {
 	term term
 	// keyRecords are for CarryKeyRecords.
 	keyRecords []byte
-	// metOldNode says that an attempt which may have run went to a node of protocol 6, which knows no term.
-	metOldNode bool
 	// firstSent is when the first attempt that may have run was sent, by its node's wall clock.
 	firstSent time.Time
 	// expected, unless zero, is the least that the node's clock can have read when the attempt was sent.
 	expected time.Duration
 	// doubt, unless zero, is the latest moment on the gateway's clock before which the machine's clocks may have stood still.
 	doubt time.Duration
-	// toOldNode says that the attempt is for a node of protocol 6.
-	toOldNode bool
 }
 
 // Window is a time within which something must begin.

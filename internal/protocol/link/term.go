@@ -20,7 +20,7 @@ const (
 	retryTolerance = 2 * time.Minute
 )
 
-// term is when a request ends. One from a gateway of protocol 6, or from a node, is not dated.
+// term is when a request ends. One from a node is not dated.
 type term struct {
 	dated bool
 	// ends is an age of the cell's range. Zero lets no attempt run, and so only asks for the age.

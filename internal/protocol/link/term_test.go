@@ -12,7 +12,7 @@ import (
 )
 
 // holder starts a node whose range has an age, and whose wall clock is ahead by so much. It gives each attempt that it runs the outcome.
-func holder(t *testing.T, client *Client, old bool, age, ahead time.Duration, outcome Outcome) (addr string) {
+func holder(t *testing.T, age, ahead time.Duration, outcome Outcome) (addr string) {
 	mux, listener := http.NewServeMux(), testkit.Must(net.Listen("tcp", "127.0.0.1:0"))
 	Mount(mux, script(func(_ context.Context, r *Request) *Response {
 		if r.IsMisdated(age) {
@@ -21,38 +21,27 @@ func holder(t *testing.T, client *Client, old bool, age, ahead time.Duration, ou
 		return &Response{Outcome: outcome, Body: r.KeyRecords()}
 	}), Limits{}).wall = func() time.Time { return time.Now().Add(ahead) }
 	go func() { _ = rpc.Serve(t.Context(), listener, credentials, mux) }()
-	addr = listener.Addr().String()
-	l := client.link(addr)
-	<-l.ready
-	l.old = old
-	return addr
+	return listener.Addr().String()
 }
 
 // The gateway's clocks stand still between two attempts, while the range ages.
 func TestALateRetryDoesNotRun(t *testing.T) {
 	const age, late = time.Hour, 2 * IDLifetime
 	for name, c := range map[string]struct {
-		firstIsOld, secondIsOld bool
-		paused, secondAhead     time.Duration
-		want                    Outcome
+		paused, secondAhead time.Duration
+		want                Outcome
 	}{
-		"at a host that is behind":            {paused: late, secondAhead: -time.Hour, want: Refused},
-		"but one in time runs, on any clock":  {paused: 20 * time.Second, secondAhead: time.Hour, want: Answered},
-		"also after its age was set back":     {paused: -AgeSetback, want: Answered},
-		"at an old node":                      {secondIsOld: true, paused: late, want: Refused},
-		"after an old node":                   {firstIsOld: true, paused: late, want: Refused},
-		"but one in time runs at an old node": {secondIsOld: true, paused: 20 * time.Second, want: Answered},
-		"and after an old node":               {firstIsOld: true, paused: 20 * time.Second, want: Answered},
+		"at a host that is behind":           {paused: late, secondAhead: -time.Hour, want: Refused},
+		"but one in time runs, on any clock": {paused: 20 * time.Second, secondAhead: time.Hour, want: Answered},
+		"also after its age was set back":    {paused: -AgeSetback, want: Answered},
 	} {
 		client, request := NewClient(credentials), &Request{Window: left(RetryWindow)}
-		if request.Date(age); c.firstIsOld {
-			request.AskAge()
-		}
-		if got := client.Do(t.Context(), holder(t, client, c.firstIsOld, age, 0, Unknown), request, granted); got.Outcome != Unknown {
+		request.Date(age)
+		if got := client.Do(t.Context(), holder(t, age, 0, Unknown), request, granted); got.Outcome != Unknown {
 			t.Fatalf("%s: the first attempt got %+v", name, got)
 		}
 		request.Retried = true
-		second := holder(t, client, c.secondIsOld, age+c.paused, c.paused+c.secondAhead, Answered)
+		second := holder(t, age+c.paused, c.paused+c.secondAhead, Answered)
 		if got := client.Do(t.Context(), second, request, granted); got.Outcome != c.want {
 			t.Errorf("%s: got %+v", name, got)
 		}
@@ -62,7 +51,7 @@ func TestALateRetryDoesNotRun(t *testing.T) {
 func TestAWrongEstimateGetsTheAge(t *testing.T) {
 	const age = time.Hour
 	client := NewClient(credentials)
-	addr := holder(t, client, false, age, 0, Answered)
+	addr := holder(t, age, 0, Answered)
 	for wrongBy, refused := range map[time.Duration]bool{0: false, -20 * time.Second: true, 20 * time.Second: true, -age: true, 24 * time.Hour: true} {
 		request := &Request{Window: left(RetryWindow)}
 		request.Date(age + wrongBy)
@@ -92,20 +81,5 @@ func TestAQuestionForTheAgeHasNoEffectThoughItIsLost(t *testing.T) {
 	request.AskAge()
 	if got := NewClient(credentials).Do(t.Context(), addr, request, granted); got.Outcome != Unreached {
 		t.Errorf("got %+v", got)
-	}
-}
-
-func TestAnOldNodeIsSentNoRecordsOfAKey(t *testing.T) {
-	client := NewClient(credentials)
-	for old, want := range map[bool]Outcome{false: Answered, true: Refused} {
-		addr := holder(t, client, old, 0, 0, Answered)
-		if got := client.Do(t.Context(), addr, NewKeyLook("a", "key", []byte("known")), granted); string(got.Body) != "known" {
-			t.Errorf("a look got %+v", got)
-		}
-		request := new(Request)
-		request.CarryKeyRecords([]byte("known"))
-		if got := client.Do(t.Context(), addr, request, granted); got.Outcome != want {
-			t.Errorf("a request with records got %+v", got)
-		}
 	}
 }

@@ -37,8 +37,10 @@ func (r Route) segments() []string { return strings.Split(r.Path[1:], "/") }
 
 // Problem says which key of a route is wrong and what is wanted there. Both are empty if the route is sound.
 func (r Route) Problem() (key, want string) {
-	if !strings.HasPrefix(r.Path, "/") || len(r.Path) > mostBytes || len(r.segments()) > MostSegments {
-		return "path", fmt.Sprintf(`want a path such as "/rooms/{id}/*", of at most %d bytes and %d segments`, mostBytes, MostSegments)
+	if !strings.HasPrefix(r.Path, "/") {
+		return "path", `want a path that begins with a slash, such as "/rooms/{id}/*"`
+	} else if len(r.Path) > mostBytes || len(r.segments()) > MostSegments {
+		return "path", fmt.Sprintf("want at most %d bytes and %d segments", mostBytes, MostSegments)
 	}
 	segments := r.segments()
 	for i, segment := range segments {
@@ -48,6 +50,10 @@ func (r Route) Problem() (key, want string) {
 			if slices.Contains(segments[:i], segment) {
 				return "path", segment + " is there twice"
 			}
+		case segment == "**", strings.HasSuffix(segment, "...}"):
+			return "path", "write a last * for the rest of a path, which cannot be part of a cell's name"
+		case strings.HasPrefix(segment, "{") && strings.IndexByte(segment, '}') == len(segment)-1:
+			return "path", segment + " is no name: want a letter, and then only letters, digits and _"
 		case strings.ContainsAny(segment, "{}*"):
 			return "path", "a {name} must be a whole segment, and * the whole of the last one"
 		case segment == "", isDots(segment), strings.ContainsAny(segment, "%?#"):
@@ -56,7 +62,7 @@ func (r Route) Problem() (key, want string) {
 	}
 	for _, name := range placeholder.FindAllString(r.Cell, -1) {
 		if !slices.Contains(segments, name) {
-			return "cell", "the path has no " + name
+			return "cell", "the path has no " + name + ", which must be a whole segment there, with its braces"
 		}
 	}
 	if strings.Contains(r.Cell, "}{") {

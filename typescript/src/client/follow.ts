@@ -1,4 +1,4 @@
-import { backoff, isEventStream, isUnframed, lacksBody, send, sleep, type SendOptions } from "./send.js";
+import { backoff, isEventStream, isUnframed, lacksBody, markedEnd, send, sleep, type SendOptions } from "./send.js";
 
 /** A server-sent event. Its `id` is the last that the stream has given, and its `type` is "message" unless it has another. */
 export interface ReceivedEvent {
@@ -9,9 +9,6 @@ export interface ReceivedEvent {
 
 /** A gateway sends a comment every 20 s, so a stream that is silent for this long has lost its connection. */
 const silenceMillis = 50_000;
-
-/** Says that a whole stream ends in a mark. Node.js takes any end for the right one after `Connection: close`, and Chromium one within the header. */
-const markedEnd = "Sluice-Marked-End";
 
 /** Takes the text of one connection, as https://html.spec.whatwg.org/multipage/server-sent-events.html defines it. */
 class Parser {

@@ -203,7 +203,7 @@ func TestASocketIsClosedOnceItsPathLeadsElsewhere(t *testing.T) {
 		conn, _, _ = websocket.Dial(t.Context(), "ws://"+w.addr+"/rooms/a", &websocket.DialOptions{Host: "notes.example.test"})
 		return conn != nil
 	})
-	defer conn.CloseNow()
+	defer func() { _ = conn.CloseNow() }() // It is closed already, unless the test has failed.
 	w.moveRooms()
 	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
 	defer cancel()

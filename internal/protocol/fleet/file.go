@@ -229,6 +229,6 @@ func shapeOf(value reflect.Value) string {
 	case value.Kind() == reflect.Slice:
 		return "a list"
 	default:
-		return "a single value"
+		return "a single value, in quotes if it begins with { or ["
 	}
 }

@@ -23,7 +23,7 @@ func TestAFileWithABadFrontDoorIsRefused(t *testing.T) {
 		`routes: [{path: "/a/{b...}", cell: a}]`:     "write a last *",
 		`routes: [{path: "/a/**", cell: a}]`:         "write a last *",
 		"routes: [{path: /a/{id}, cell: a}]":         "quot",
-		"routes:\n- path: /a/{id}\n  cell: {id}":     "quot",
+		"routes:\n- path: /a/{id}\n  cell: {id}":     "in quotes",
 		"assets: {dir: a/../..}":                     "assets.dir",
 		"routes: [{cell: a}]":                        "routes[0].path",
 	} {

@@ -109,25 +109,24 @@ func TestStockClientsKeepTheirURLsThroughADeploy(t *testing.T) {
 	awaitBody(c, "site", "/", "page 1")
 }
 
-func TestRoutesNeedANewProgram(t *testing.T) {
+func TestARunningFleetGetsItsFirstRoutesAndIsRolledBack(t *testing.T) {
 	t.Parallel()
-	const file = "name: notes\nrollout: {watch: 0s, rehearse: 0s}\n"
+	const file = "name: notes\nrollout: {watch: 0s, rehearse: 0s, compare: report}\n"
 	c := testcluster.Start(t, rig.Options{})
 	c.Apply(file)
-	c.Run("deploy", fleet, buildOfVersion(t, lastRelease).notes, "--wait")
+	c.Run("deploy", fleet, thisBuild(t).notes, "--wait")
 	wantAnswer(t, c, post("/a/notes", "first", nil), http.StatusCreated, "")
-	awaitNote := func(path string) {
-		testcluster.Await(c, func() (string, error) { return c.Do(get(path)).Body, nil }, func(body string) bool { return strings.Contains(body, "first") })
+	acceptMove := func(from, to string) {
+		c.Await(fleet, func(s rig.Status) bool { return strings.Contains(s.Reason, "other cell") })
+		if got := c.Do(get(from)); !strings.Contains(got.Body, "first") {
+			t.Errorf("before the change is accepted, %s gets %+v", from, got)
+		}
+		c.Run("rollout", "accept", fleet)
+		testcluster.Await(c, func() (string, error) { return c.Do(get(to)).Body, nil }, func(body string) bool { return strings.Contains(body, "first") })
 	}
 
 	c.Apply(file + "routes: [{path: /notes, cell: a}]\n")
-	c.Await(fleet, func(s rig.Status) bool { return strings.Contains(s.Reason, "other cell") })
-	c.Run("rollout", "accept", fleet)
-	c.Await(fleet, func(s rig.Status) bool { return strings.Contains(s.Reason, "cannot serve routes") })
-	awaitNote("/a/notes")
-
-	c.Run("deploy", fleet, thisBuild(t).notes, "--wait", "--accept", "/{cell}/*")
-	awaitNote("/notes")
-	c.Run("rollback", fleet, "--to", "1", "--wait")
-	awaitNote("/a/notes")
+	acceptMove("/a/notes", "/notes")
+	c.Run("rollback", fleet, "--to", "1")
+	acceptMove("/notes", "/a/notes")
 }

@@ -106,6 +106,8 @@ func describeOrigin(o cellops.Origin) string {
 		return fmt.Sprint("restore ", o.Restore)
 	case o.Maker == cellops.ByMigration && o.Impact == cellops.SchemaAdded:
 		return "migration (schema only)"
+	case o.BeginsLeg():
+		return "app (steps only)"
 	}
 	return o.Maker.String()
 }

@@ -122,6 +122,8 @@ func (p Plan) Reach() cellops.Reach {
 			r.KeepLaterWrites++
 		case e.Verdict == cellops.MigratedOnly:
 			r.MigratedOnly++
+		case e.Verdict == cellops.StepsOnly:
+			r.StepsOnly++
 		case e.Verdict == cellops.StaysDeleted:
 			r.StayDeleted++
 		case e.Verdict == cellops.AlreadyUndone:
@@ -153,6 +155,8 @@ func (p Plan) WhyLeft(s cellops.Scope) string {
 		return "it ran a migration of " + s.Releases() + ", to unknown effect, " + CureKeptMigration
 	case e.Verdict == cellops.MigratedOnly:
 		return s.Releases() + " only added to its schema, which --include-migrated undoes"
+	case e.Verdict == cellops.StepsOnly:
+		return s.Releases() + " only did steps of its runs, whose results --include-unknown undoes"
 	case e.Verdict == cellops.Unattributed:
 		return "its commits under " + s.Releases() + " do not say who made them; --include-unknown undoes them all, and --at goes back to a time"
 	case e.Verdict == cellops.AlreadyUndone && e.UndoneBy != 0:
@@ -175,6 +179,7 @@ const (
 	LosesLaterWrites Mark = "loses-later-writes"
 	Deletes          Mark = "deletes"
 	SchemaOnly       Mark = "schema-only"
+	StepsOnly        Mark = "steps-only"
 	StaysDeleted     Mark = "stays-deleted"
 	AlreadyUndone    Mark = "already-undone"
 	Imported         Mark = "imported"
@@ -187,7 +192,7 @@ const (
 
 var verdictMarks = map[cellops.Verdict]Mark{
 	cellops.MigratedOnly: SchemaOnly, cellops.StaysDeleted: StaysDeleted, cellops.AlreadyUndone: AlreadyUndone,
-	cellops.Imported: Imported, cellops.Unreadable: Unreadable,
+	cellops.Imported: Imported, cellops.Unreadable: Unreadable, cellops.StepsOnly: StepsOnly,
 }
 
 // Action is what a plan does with a listed cell.
@@ -251,7 +256,7 @@ func (e Entry) row(gotMail bool) Row {
 	if mark, marked := verdictMarks[e.Verdict]; marked {
 		row.Marks = append(row.Marks, mark)
 	}
-	if e.LosesLater && (e.Verdict == cellops.Take || e.Verdict == cellops.MigratedOnly || e.Verdict == cellops.Unattributed) {
+	if e.LosesLater && (e.Verdict == cellops.Take || e.Verdict == cellops.MigratedOnly || e.Verdict == cellops.StepsOnly || e.Verdict == cellops.Unattributed) {
 		row.Marks = append(row.Marks, LosesLaterWrites)
 	}
 	if e.Deletes && e.Take {

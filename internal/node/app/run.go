@@ -16,6 +16,11 @@ type StepError string
 
 func (e StepError) Error() string { return string(e) }
 
+// Mistake is the failure of a step that shows a bug in its code. The run's function may catch it. If it does not, the run is stuck.
+type Mistake string
+
+func (e Mistake) Error() string { return string(e) }
+
 // RunFunction is the Closure of an OnRun event: the name of one of the app's runs.
 type RunFunction string
 

@@ -39,7 +39,7 @@ type Set struct {
 func New(history mail.History, restoreIsOver func(id int64) bool) *Set {
 	s := &Set{Hubs: sockets.NewHubs(), Post: mail.NewPost(history), Roster: new(tasks.Roster), Overwriter: &overwrite.Writer{RestoreIsOver: restoreIsOver}}
 	keeper := runs.Keeper{Roster: s.Roster}
-	s.Roster.Keeper = keeper
+	s.Roster.Keeper, s.Hubs.Refill = keeper, runs.Refill
 	s.Timers = &timers.Table{ExpireRemnant: s.Overwriter.ExpireRemnant, Arrived: runs.Hasten, Watched: s.Hubs.Watches, Own: []timers.Own{
 		{Is: purgedb.Timers.Has, Fire: purging.Remind, Reminder: true},
 		{Is: func(name string) bool { return name == mail.Timer }, Fire: mail.Fire, RetryNow: mail.RetryNow, Hasten: mail.Hasten},

@@ -4,7 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"strings"
+	"regexp"
 
 	"sluice.dev/sluice/internal/node/app"
 	"sluice.dev/sluice/internal/node/guest/wire"
@@ -21,7 +21,7 @@ func (e *event) readRunCall(f *wire.Frame, call uint32) (app.Effect, error) {
 	case "step-done":
 		return app.Effect{Op: app.EndStep, Data: f.Bytes()}, nil
 	case "step-failed":
-		return app.Effect{Op: app.EndStep, Failure: errors.New(f.Text())}, nil
+		return app.Effect{Op: app.EndStep, Failure: failureOfStep(f.Text())}, nil
 	case "transact":
 		return app.Effect{Op: app.RunTransact, Name: f.Text(), Closure: &transaction{guest: e.guest, call: call, ofRun: true}}, nil
 	case "sleep":
@@ -55,10 +55,21 @@ func (e *event) isOfRun() bool {
 	return e.Kind == app.OnRun || isTransaction && t.ofRun
 }
 
-// failureInRun takes JavaScript's two errors for a mistake in the code as Go's panics are taken. So a bad release leaves a run stuck, and does not end it.
+// mistakeText matches how a guest describes JavaScript's two errors for a mistake in the code. Those of Node.js itself have a code in brackets.
+var mistakeText = regexp.MustCompile(`^(TypeError|ReferenceError)( \[\w+\])?(: |$)`)
+
+// failureInRun takes a mistake as Go's panics are taken. So a bad release leaves a run stuck, and does not end it.
 func failureInRun(crash *app.Crash) error {
-	if strings.HasPrefix(crash.Text, "TypeError: ") || strings.HasPrefix(crash.Text, "ReferenceError: ") {
+	if mistakeText.MatchString(crash.Text) {
 		return crash
 	}
 	return thrownError(crash.Text)
+}
+
+// failureOfStep does not take a failure of the network for a mistake, though fetch throws a TypeError for that.
+func failureOfStep(text string) error {
+	if mistakeText.MatchString(text) && text != "TypeError: fetch failed" && text != "TypeError: terminated" {
+		return app.Mistake(text)
+	}
+	return errors.New(text)
 }

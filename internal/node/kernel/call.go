@@ -7,6 +7,7 @@ import (
 	"errors"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"sluice.dev/sluice/internal/engine"
 	"sluice.dev/sluice/internal/node/celldb"
@@ -43,6 +44,8 @@ type Call struct {
 	Overwrites bool
 	// ChangesData has the commit count as a change to the app's data, whatever the session wrote.
 	ChangesData bool
+	// BeginsLeg says that the release is about to call a run's function: see cellops.Origin.BeginsLeg.
+	BeginsLeg bool
 	// ByOperator says that such a change is an operator's, and not the app's.
 	ByOperator bool
 	// Origin, if set, is the commit's, whatever the fields above say.
@@ -111,6 +114,9 @@ func (c *Call) CheckSurvivable(e Event) error {
 	}
 	return nil
 }
+
+// Suspension is how much longer the cell is suspended because its code was running when nodes died, or zero.
+func (c *Call) Suspension() time.Duration { return c.kernel.suspension(c.Cell) }
 
 // RunApp brings the cell's schema up to date and runs f, which may Deliver an event to the app. After an error, the session must be undone.
 func (c *Call) RunApp(e Event, f func(context.Context) error) error {

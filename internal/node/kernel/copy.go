@@ -81,6 +81,8 @@ func (k *Copy) enter(v *View, e Event) error {
 
 func (k *Copy) isFatal(string, Event) bool { return false }
 
+func (k *Copy) suspension(string) time.Duration { return 0 }
+
 // Took is the time that the calls have had so far, without waits for the cell's bytes.
 func (k *Copy) Took() time.Duration { return k.took }
 

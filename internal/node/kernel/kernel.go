@@ -2,6 +2,7 @@ package kernel
 
 import (
 	"context"
+	"time"
 
 	"sluice.dev/sluice/internal/engine"
 	"sluice.dev/sluice/internal/node/app"
@@ -24,6 +25,8 @@ type Kernel interface {
 	enter(v *View, e Event) error
 	// isFatal reports whether an event has taken down two nodes in a row, as far as can be told.
 	isFatal(cell string, e Event) bool
+	// suspension is as in Call.Suspension.
+	suspension(cell string) time.Duration
 }
 
 // Hooks is how the packages above take part in every transaction, on either kernel.

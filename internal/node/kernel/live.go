@@ -107,6 +107,8 @@ func (k *Live) enter(v *View, e Event) error { return k.Running.add(v, e) }
 
 func (k *Live) isFatal(cell string, e Event) bool { return k.Running.fatal(cell, e) }
 
+func (k *Live) suspension(cell string) time.Duration { return k.Running.suspension(cell) }
+
 // WatchMemory notes in the black box whether the process is over its limit. It is to be called many times a second.
 func (k *Live) WatchMemory() { k.Running.watchMemory(k.Limits.MemoryBytes) }
 

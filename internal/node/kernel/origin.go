@@ -26,6 +26,8 @@ func (c *Call) commitOrigin() cellops.Origin {
 		o.Maker, o.Impact = author, cellops.DataChanged
 	case did.Migrations != cellops.NoImpact:
 		o.Maker, o.Impact, o.OtherTails, o.ChangingHeads = cellops.ByMigration, did.Migrations, did.OtherTails, did.ChangingHeads
+	case c.BeginsLeg:
+		o.Maker = cellops.ByApp
 	}
 	return o
 }

@@ -143,6 +143,13 @@ func (r *Running) fatal(cell string, e Event) bool {
 	return r.box.Fatal(keyspace.HashOf(cell), e.ID)
 }
 
+// suspension is as in Call.Suspension.
+func (r *Running) suspension(cell string) time.Duration {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	return max(r.box.Quarantine(keyspace.HashOf(cell)), 0)
+}
+
 func (r *Running) remove(v *View) bool {
 	slot, ok := r.views[v]
 	if ok {

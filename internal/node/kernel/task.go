@@ -53,7 +53,7 @@ func (k *Live) RunTask(life context.Context, proof engine.Proof, t Task) (err er
 		if err != nil { // Its text may have a user's data, and nothing says which words those are.
 			call.Ending, call.Line = evidence.Failure, cmp.Or(call.Line, "the task returned an error")
 		}
-		if life.Err() == nil {
+		if life.Err() == nil && !c.View.Conduct.excused {
 			k.Tell(t.Cell, *call)
 		}
 	})

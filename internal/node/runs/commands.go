@@ -20,7 +20,6 @@ const (
 	MaxEntries      = 10_000
 	MaxJournalBytes = 16 << 20
 	MaxOutputBytes  = 32 << 20
-	maxSignals      = 1000
 	maxNameBytes    = 256
 )
 
@@ -43,6 +42,7 @@ func command(c *kernel.Call, id string, f func(rundb.Table, rundb.Run) error) er
 		return err
 	}
 	kernel.State[changed](c)
+	c.ChangesData = c.ChangesData || c.ByOperator // ForApp counts only while the app runs.
 	return c.DB.ForApp(func() error { return f(rundb.Of(c.DB), r) })
 }
 
@@ -58,41 +58,20 @@ func Start(c *kernel.Call, id, function string, input []byte) error {
 	return command(c, id, func(table rundb.Table, earlier rundb.Run) error {
 		if isLive(earlier) {
 			return app.ErrRunExists
-		} else if earlier.Number != 0 {
-			if err := table.Remove(earlier); err != nil {
-				return err
-			}
 		}
-		r, err := table.Add(rundb.Run{
-			ID: id, Function: function, State: rundb.Running, Due: now(c), Nonce: rand.Text(), JournalBytes: int64(len(input)),
-			LastChunk: earlier.LastChunk, FirmChunk: earlier.LastChunk,
-		})
+		inherited, err := signalsToInherit(c, earlier)
+		if err == nil && earlier.Number != 0 {
+			err = table.Remove(earlier)
+		}
 		if err != nil {
 			return err
 		}
-		return table.Put(r, rundb.Journal, rundb.Item{Kind: rundb.Input, Data: input})
-	})
-}
-
-var errTooManySignals = fmt.Errorf("the run has %d signals that it has not waited for, or its journal would have over %d MiB", maxSignals, MaxJournalBytes>>20)
-
-// Signal implements sluice.SignalRun.
-func Signal(c *kernel.Call, id, event string, payload []byte) error {
-	if err := cmp.Or(checkName("an event's name", event), delivery.CheckPayload("a signal", payload)); err != nil {
-		return err
-	}
-	return command(c, id, func(table rundb.Table, r rundb.Run) error {
-		if !isLive(r) {
-			return app.ErrNoRun
+		r := rundb.Run{ID: id, Function: function, State: rundb.Running, Due: now(c), Nonce: rand.Text(), JournalBytes: int64(len(input)), LastChunk: earlier.LastChunk}
+		r.NumberChunksFrom(c.Calendar.ForTimers())
+		if r, err = table.Add(r); err != nil {
+			return err
 		}
-		r.JournalBytes += int64(len(payload))
-		if waiting, err := table.Length(r, rundb.Signals); err != nil || waiting >= maxSignals || r.JournalBytes > MaxJournalBytes {
-			return cmp.Or(err, errTooManySignals)
-		}
-		if r.State == rundb.Waiting && r.Wait.Kind == rundb.WaitFor && r.Wait.Name == event {
-			r.Due = now(c)
-		}
-		return cmp.Or(table.Append(r, rundb.Signals, event, payload), table.Save(r))
+		return cmp.Or(table.Put(r, rundb.Journal, rundb.Item{Kind: rundb.Input, Data: input}), giveSignals(c, r, inherited), noteSuccessor(c, r))
 	})
 }
 

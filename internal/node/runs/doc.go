@@ -14,10 +14,19 @@
 // All of a cell's runs share timerdb.Runs, whose [Keeper.Fire] is the only way in which a leg begins. It also ends waits, checks on legs,
 // retries stuck runs and forgets those that have ended. A run that waits is a row and a due time, and nothing in any process.
 //
+// # Restores
+//
+// Every ending of a run is a change of data. A step is none, but the commit that begins a leg says so: see cellops.Origin.BeginsLeg.
+//
+// # Signals
+//
+// A signal waits until a wait takes it. Those that a run leaves go to its successor: the run that one of its own transactions has
+// started under its id, or else the last that one has started with its function.
+//
 // # Output
 //
-// Chunks are numbered, and no number comes twice. Those of a step that is lost are removed. A reader that has had one gets
-// the event "restart", with the number of the last chunk that stands.
+// Chunks are numbered from the time of the run's start, and no number comes twice. Those of a step that is lost are removed. A follower then gets
+// the event "restart", with the number of the last chunk that stands. A reader that resumes from a chunk which is gone gets all the output again.
 //
 // journal/durable-runs.md has the options that were weighed.
 package runs

@@ -16,6 +16,9 @@ import (
 // Retention is how long a run's state and output outlast its end.
 const Retention = 24 * time.Hour
 
+// mostLosses is how many legs in a row may be lost before their run counts as stuck.
+const mostLosses = 3
+
 // Keeper is the cell's side of its runs. It is a tasks.Keeper.
 type Keeper struct{ Roster *tasks.Roster }
 
@@ -29,7 +32,7 @@ func (k Keeper) Fire(c *kernel.Call, _ timerdb.Timer) error {
 	kernel.State[seen](c)
 	switch {
 	case r.State.Ended():
-		return table.Remove(r)
+		return cmp.Or(table.Remove(r), forgetClosedLaggards(c))
 	// Safeguard: a run that was restored or imported waits.
 	case r.State == rundb.Held: // It is due only so that the cell's next node learns of it.
 		return dueIn(c, r, timers.Retry.Most)
@@ -62,6 +65,9 @@ func dueIn(c *kernel.Call, r rundb.Run, wait time.Duration) error {
 
 // begin starts a leg.
 func begin(c *kernel.Call, r rundb.Run) error {
+	if left := c.Suspension(); left > 0 {
+		return dueIn(c, r, left)
+	}
 	if full, err := isFull(c); full || err != nil {
 		return cmp.Or(err, stall(c, r, errFull.Error()))
 	}
@@ -74,7 +80,7 @@ func begin(c *kernel.Call, r rundb.Run) error {
 		r.State = rundb.Running
 	}
 	r.Leg, r.Parts = tasks.StartKept(c, r.Number, l.task()), 0
-	l.name = r.Leg
+	l.name, c.BeginsLeg = r.Leg, true
 	return dueIn(c, r, heartbeat.CheckInterval)
 }
 
@@ -84,6 +90,27 @@ func lose(c *kernel.Call, r rundb.Run) error {
 	if r.Failures > 0 {
 		wait = timers.RetryAfter(r.Failures - 1)
 	}
+	if r.Failures+1 >= mostLosses {
+		markStuck(c, &r, fmt.Sprintf("run %q keeps being lost at call %d: its process ends, an error is not caught, or the grace after a move runs out", r.Function, r.Entries+1), wait)
+	}
+	return retryIn(c, r, wait)
+}
+
+// stall sets a run aside that cannot go on as things are.
+func stall(c *kernel.Call, r rundb.Run, reason string) error {
+	wait := timers.RetryAfter(r.Failures)
+	markStuck(c, &r, reason, wait)
+	return retryIn(c, r, wait)
+}
+
+func markStuck(c *kernel.Call, r *rundb.Run, reason string, retry time.Duration) {
+	kernel.State[seen](c)
+	c.Complain("a run is stuck", stuckError(reason), "run", r.ID, "retry", retry)
+	r.State, r.Reason = rundb.Stuck, reason
+}
+
+// retryIn gives up a run's leg, and has the next begin after a wait.
+func retryIn(c *kernel.Call, r rundb.Run, wait time.Duration) error {
 	r.Leg, r.Failures = "", r.Failures+1
 	if err := voidStep(c, &r); err != nil {
 		return err
@@ -91,33 +118,18 @@ func lose(c *kernel.Call, r rundb.Run) error {
 	return dueIn(c, r, wait)
 }
 
-// stall sets a run aside that cannot go on as things are.
-func stall(c *kernel.Call, r rundb.Run, reason string) error {
-	kernel.State[seen](c)
-	wait := timers.RetryAfter(r.Failures)
-	c.Complain("a run is stuck", stuckError(reason), "run", r.ID, "retry", wait)
-	r.State, r.Reason, r.Leg, r.Failures = rundb.Stuck, reason, "", r.Failures+1
-	if err := voidStep(c, &r); err != nil {
-		return err
-	}
-	return dueIn(c, r, wait)
-}
-
 // endWait ends a run's wait with a signal or with its time, or else lets it go on.
-func endWait(c *kernel.Call, r rundb.Run) (err error) {
+func endWait(c *kernel.Call, r rundb.Run) error {
 	table, wait := rundb.Of(c.DB), r.Wait
 	entry := rundb.Item{Kind: wait.Kind, Name: wait.Name}
-	var signals []rundb.Item
-	if wait.Kind == rundb.WaitFor {
-		signals, err = table.FirstNamed(r, rundb.Signals, wait.Name)
-	}
+	signal, signalled, err := signalFor(c, r)
 	switch {
 	case err != nil:
 		return err
-	case len(signals) > 0:
-		entry.Data = signals[0].Data
+	case signalled:
+		entry.Data = signal.Data
 		r.JournalBytes -= int64(len(entry.Data))
-		if err := table.Drop(r, rundb.Signals, signals[0].Seq); err != nil {
+		if err := table.Drop(r, rundb.Signals, signal.Seq); err != nil {
 			return err
 		}
 	case wait.Until <= now(c):
@@ -151,11 +163,12 @@ func record(c *kernel.Call, r rundb.Run, entry rundb.Item) error {
 	return rundb.Of(c.DB).Save(r)
 }
 
-// end keeps only a run's state and its output.
+// end erases a run's journal. However the run has ended, that is a change to the app's data, which a restore can undo.
 func end(c *kernel.Call, r rundb.Run, state rundb.State, reason string) error {
 	kernel.State[seen](c)
+	c.ChangesData = true
 	table := rundb.Of(c.DB)
 	r.State, r.Reason, r.Leg, r.Wait, r.JournalBytes = state, reason, "", rundb.Wait{}, 0
 	return cmp.Or(tellFollowers(c, r, farewell(r)...),
-		table.Clear(r, rundb.Followers), table.Clear(r, rundb.Signals), table.Clear(r, rundb.Journal), dueIn(c, r, Retention))
+		table.Clear(r, rundb.Followers), table.Clear(r, rundb.Journal), dueIn(c, r, Retention), bequeathSignals(c, r))
 }

@@ -3,8 +3,6 @@ package runs
 import (
 	"cmp"
 	"context"
-	"crypto/sha256"
-	"encoding/hex"
 	"errors"
 	"fmt"
 	"slices"
@@ -52,6 +50,12 @@ type leg struct {
 	// over says that no call will be done any more. ending is then the leg's last report, or nil if it is lost.
 	over   bool
 	ending *report
+	// crashed says that the leg is lost because its process is, or because of an error that nothing caught.
+	crashed bool
+	// isRetry says that the run was stuck, and that the leg has yet to get it further.
+	isRetry bool
+	// mistake is the entry of a step that has failed with an app.Mistake. It is saved only once the function is seen to go on.
+	mistake *rundb.Item
 }
 
 func newLeg(c *kernel.Call, r rundb.Run) (*leg, error) {
@@ -59,26 +63,11 @@ func newLeg(c *kernel.Call, r rundb.Run) (*leg, error) {
 	if err != nil {
 		return nil, err
 	}
-	l := &leg{run: r}
+	l := &leg{run: r, isRetry: r.State == rundb.Stuck}
 	if len(journal) > 0 {
 		l.input, l.entries = journal[0].Data, journal[1:]
 	}
 	return l, nil
-}
-
-func (l *leg) task() tasks.Kept {
-	return tasks.Kept{Route: "Run", Closure: app.RunFunction(l.run.Function), Run: func(ctx context.Context, c *kernel.Call, line *tasks.Line) ([]byte, error) {
-		l.line = line
-		ending := l.perform(ctx, c)
-		switch {
-		case ending == nil:
-			return nil, nil
-		// A retry is no evidence, since the release that this one is compared with made none.
-		case ending.news == diverged && l.run.State != rundb.Stuck, ending.news == returned && ending.failed:
-			return ending.encode(), errors.New(string(ending.data))
-		}
-		return ending.encode(), nil
-	}}
 }
 
 // current is the state of a leg's call.
@@ -96,9 +85,16 @@ func (l *leg) perform(ctx context.Context, c *kernel.Call) *report {
 	l.stop = stop
 	defer stop(app.ErrRunPaused)
 	err := c.Notify(running, app.Event{Kind: app.OnRun, Name: l.run.ID, Data: l.input, Closure: app.RunFunction(l.run.Function)})
+	if err == nil {
+		l.saveMistake()
+	}
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	if !l.over && ctx.Err() == nil && !errors.Is(err, app.ErrProcessLost) {
+	switch {
+	case l.over || ctx.Err() != nil:
+	case errors.Is(err, app.ErrProcessLost):
+		l.crashed = true
+	default:
 		l.ending = l.outcome(err)
 	}
 	l.over = true
@@ -111,6 +107,8 @@ func (l *leg) outcome(err error) *report {
 	switch {
 	case errors.Is(err, kernel.ErrPanicked):
 		return stuck("run %q panics", l.run.Function)
+	case l.mistake != nil:
+		return stuck("step %q of run %q throws a TypeError or a ReferenceError, and the run does not go on", l.mistake.Name, l.run.Function)
 	case has && err != nil:
 		return stuck("run %q diverges at call %d: its journal has %s %q, and the code fails", l.run.Function, l.calls+1, expected.Kind, expected.Name)
 	case has:
@@ -185,6 +183,7 @@ func (l *leg) leave(entry rundb.Item) (app.Reply, error) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	l.calls, l.busy = l.calls+1, false
+	l.isRetry = l.isRetry && l.mistake != nil
 	return answerOf(&entry, nil)
 }
 
@@ -197,6 +196,8 @@ func answerOf(entry *rundb.Item, err error) (app.Reply, error) {
 		return app.Reply{}, app.ErrWaitTimedOut
 	case entry.Failed:
 		return app.Reply{}, app.StepError(entry.Data)
+	case len(entry.Data) == 0: // The journal does not tell an empty result from nil.
+		return app.Reply{}, nil
 	}
 	return app.Reply{Answer: slices.Clone(entry.Data)}, nil
 }
@@ -215,11 +216,12 @@ func Do(c *kernel.Call, e app.Effect) (app.Reply, error) {
 	if l == nil {
 		return app.Reply{}, errNoRun
 	}
+	l.saveMistake()
 	switch e.Op {
 	case app.BeginStep:
 		return l.beginStep(c.Cell, e.Name)
 	case app.EndStep:
-		return l.endStep(e.Data, e.Failure)
+		return l.endStep(c, e.Data, e.Failure)
 	case app.RunTransact:
 		return l.transact(c, e.Name, e.Closure)
 	case app.RunSleep:
@@ -240,42 +242,6 @@ func (l *leg) mayGoOn() error {
 		return l.end(&report{news: yields})
 	}
 	return nil
-}
-
-func (l *leg) beginStep(cell, name string) (app.Reply, error) {
-	if entry, err := l.enter(rundb.Step, name); entry != nil || err != nil {
-		return answerOf(entry, err)
-	}
-	if err := l.mayGoOn(); err != nil {
-		return app.Reply{}, err
-	}
-	l.mu.Lock()
-	defer l.mu.Unlock()
-	l.step = name
-	sum := sha256.Sum256(fmt.Appendf(nil, "%q %q %d %q", cell, l.run.Nonce, l.calls, name))
-	return app.Reply{Key: hex.EncodeToString(sum[:16])}, nil
-}
-
-func (l *leg) endStep(result []byte, failure error) (app.Reply, error) {
-	l.mu.Lock()
-	name, over := l.step, l.over
-	l.step = ""
-	l.mu.Unlock()
-	if over {
-		return app.Reply{}, app.ErrRunPaused
-	} else if name == "" {
-		return app.Reply{}, errors.New("no step is under way")
-	}
-	entry := entryOf(rundb.Step, name, result, failure)
-	// Safeguard: a step's result is saved before the function goes on.
-	if l.line.Send(report{news: stepEnded, name: name, failed: entry.Failed, data: entry.Data}.encode()) != nil || l.line.Flush() != nil {
-		return app.Reply{}, l.end(nil)
-	}
-	// Whatever follows the step is for the cell's new release.
-	if err := l.mayGoOn(); err != nil {
-		return app.Reply{}, err
-	}
-	return l.leave(entry)
 }
 
 func (l *leg) wait(kind rundb.Kind, ending report) (app.Reply, error) {

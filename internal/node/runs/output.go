@@ -5,7 +5,6 @@ import (
 	"fmt"
 	"strconv"
 
-	"sluice.dev/sluice/internal/node/app"
 	"sluice.dev/sluice/internal/node/celldb/rundb"
 	"sluice.dev/sluice/internal/node/celldb/socketdb"
 	"sluice.dev/sluice/internal/node/kernel"
@@ -58,43 +57,6 @@ func tellFollowers(c *kernel.Call, r rundb.Run, messages ...socketdb.Message) er
 		}
 	}
 	return err
-}
-
-// Follow implements sluice.FollowRun. open begins the request's stream.
-func Follow(c *kernel.Call, id string, after int64, open func(*kernel.Call) (string, error)) (stream string, _ error) {
-	table := rundb.Of(c.DB)
-	r, err := table.Find(id)
-	if err != nil || r.Number == 0 {
-		return "", cmp.Or(err, app.ErrNoRun)
-	}
-	backlog, err := backlogAfter(table, r, max(after, 0))
-	if err != nil {
-		return "", err
-	}
-	if stream, err = open(c); err != nil {
-		return "", err
-	}
-	if r.State.Ended() {
-		return stream, send(c, stream, append(backlog, farewell(r)...)...)
-	}
-	return stream, cmp.Or(send(c, stream, backlog...), tellFollowers(c, r), table.Append(r, rundb.Followers, stream, nil))
-}
-
-// backlogAfter returns what a reader lacks whose last chunk had that number.
-func backlogAfter(table rundb.Table, r rundb.Run, after int64) (backlog []socketdb.Message, _ error) {
-	stands, err := table.LastUpTo(r, rundb.Output, after)
-	if err != nil {
-		return nil, err
-	}
-	// Safeguard: a reader learns that chunks it has had are void.
-	if stands != after {
-		backlog = append(backlog, restartEvent(stands))
-	}
-	chunks, err := table.From(r, rundb.Output, stands+1)
-	for _, chunk := range chunks {
-		backlog = append(backlog, chunkEvent(chunk))
-	}
-	return backlog, err
 }
 
 // write adds a chunk, and saves the run.

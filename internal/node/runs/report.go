@@ -115,6 +115,10 @@ func (Keeper) NewsJob(p delivery.Parcel) delivery.Job {
 }
 
 func endLeg(c *kernel.Call, r rundb.Run, told report) error {
+	// A commit has its own node's release, so a restore could not tell that another had ended the run. This node's replay decides.
+	if told.news == returned && tasks.NodeOf(r.Leg) != c.Name {
+		told.news = yields
+	}
 	switch r.Leg = ""; told.news {
 	case returned:
 		if told.failed {
@@ -130,6 +134,9 @@ func endLeg(c *kernel.Call, r rundb.Run, told report) error {
 			r.Wait.Until = min(now(c)+told.millis, rundb.Never)
 		}
 	case yields:
+		if err := voidStep(c, &r); err != nil {
+			return err
+		}
 		return dueIn(c, r, 0)
 	case diverged:
 		return stall(c, r, string(told.data))

@@ -67,7 +67,7 @@ func agent(f sluice.RunFunc) App {
 	return app
 }
 
-// script is an agent whose input lists its calls: "step:SECONDS", "note:TEXT", "sleep:SECONDS", "wait:SECONDS" and "write:TEXT".
+// script is an agent whose input lists its calls: "step:SECONDS", "note:TEXT", "sleep:SECONDS", "wait:SECONDS", "write:TEXT" and "fail".
 // Each step writes its place and then calls the service.
 func (s *service) script(ctx context.Context, run *sluice.Run, input []byte) (err error) {
 	s.note(&s.legs, "")
@@ -95,6 +95,8 @@ func (s *service) script(ctx context.Context, run *sluice.Run, input []byte) (er
 			err = note(ctx, run, text)
 		case "sleep":
 			err = run.Sleep(ctx, "nap", span)
+		case "fail":
+			err = errors.New("on purpose")
 		case "write":
 			err = run.Write(ctx, text)
 		case "wait":
@@ -173,8 +175,15 @@ func follow(w *World, after int64) (stream string) {
 	return r.ID
 }
 
-func chunk(id int, data string) string { return fmt.Sprintf("id: %d\ndata: %s\n\n", id, data) }
-func restart(id int) string            { return fmt.Sprintf("id: %d\nevent: restart\ndata: %d\n\n", id, id) }
+func chunk(id int64, data string) string { return fmt.Sprintf("id: %d\ndata: %s\n\n", id, data) }
+func restart(id int64) string            { return fmt.Sprintf("id: %d\nevent: restart\ndata: %d\n\n", id, id) }
+
+// start returns the number from which the new run's chunks are counted.
+func start(w *World, script string) (zero int64) {
+	w.T.Helper()
+	post(w, "/start", script, "200")
+	return time.Now().UnixMicro() // No virtual time has passed.
+}
 
 const closed = "close 1000"
 
@@ -202,7 +211,7 @@ func listed(w *World) cellops.Run {
 
 func TestTheStepUnderWayFinishesOnTheOldNode(t *testing.T) {
 	inWorld(t, func(t *testing.T, w *World, s *service) {
-		post(w, "/start", "write:a step:20 write:b note:one step:20 step:20 note:two", "200")
+		n := start(w, "write:a step:20 write:b note:one step:20 step:20 note:two")
 		stream := follow(w, 0)
 		time.Sleep(10 * time.Second)
 		rollOut(w)
@@ -210,7 +219,7 @@ func TestTheStepUnderWayFinishesOnTheOldNode(t *testing.T) {
 		rollOut(w)
 		w.ExpectLog(31*time.Second, "x", "one@2 two@3")
 		s.expectCalls(t, "1@1 4@2 5@3")
-		w.ExpectMessages("x", stream, 0, chunk(1, "a"), chunk(2, "s1"), chunk(3, "b"), chunk(4, "s4"), chunk(5, "s5"), closed)
+		w.ExpectMessages("x", stream, 0, chunk(n+1, "a"), chunk(n+2, "s1"), chunk(n+3, "b"), chunk(n+4, "s4"), chunk(n+5, "s5"), closed)
 		expectState(w, 0, "done")
 		if keys := s.seen(&s.keys); len(slices.Compact(slices.Sorted(slices.Values(keys)))) != 3 {
 			t.Errorf("steps share keys: %q", keys)
@@ -220,7 +229,7 @@ func TestTheStepUnderWayFinishesOnTheOldNode(t *testing.T) {
 
 func TestACrashRepeatsOnlyTheStepUnderWayAndMarksItsOutput(t *testing.T) {
 	inWorld(t, func(t *testing.T, w *World, s *service) {
-		post(w, "/start", "step:1 note:one write:a step:20 note:two", "200")
+		n := start(w, "step:1 note:one write:a step:20 note:two")
 		stream := follow(w, 0)
 		time.Sleep(6 * time.Second)
 		crash(w)
@@ -230,10 +239,10 @@ func TestACrashRepeatsOnlyTheStepUnderWayAndMarksItsOutput(t *testing.T) {
 		if keys := s.seen(&s.keys); keys[1] != keys[2] {
 			t.Errorf("the step's key has changed: %q", keys)
 		}
-		w.ExpectMessages("x", stream, 0, chunk(1, "s0"), chunk(2, "a"), chunk(3, "s3"), restart(2), chunk(4, "s3"), closed)
-		w.ExpectMessages("x", follow(w, 0), 0, chunk(1, "s0"), chunk(2, "a"), chunk(4, "s3"), closed)
-		w.ExpectMessages("x", follow(w, 3), 0, restart(2), chunk(4, "s3"), closed)
-		w.ExpectMessages("x", follow(w, 4), 0, closed)
+		w.ExpectMessages("x", stream, 0, chunk(n+1, "s0"), chunk(n+2, "a"), chunk(n+3, "s3"), restart(n+2), chunk(n+4, "s3"), closed)
+		w.ExpectMessages("x", follow(w, 0), 0, chunk(n+1, "s0"), chunk(n+2, "a"), chunk(n+4, "s3"), closed)
+		w.ExpectMessages("x", follow(w, n+3), 0, restart(0), chunk(n+1, "s0"), chunk(n+2, "a"), chunk(n+4, "s3"), closed)
+		w.ExpectMessages("x", follow(w, n+4), 0, closed)
 	})
 }
 
@@ -337,7 +346,7 @@ func TestCancellingAbortsTheStepWhereverItRuns(t *testing.T) {
 	for _, moves := range []bool{false, true} {
 		t.Run(fmt.Sprint("moves=", moves), func(t *testing.T) {
 			inWorld(t, func(t *testing.T, w *World, s *service) {
-				post(w, "/start", "step:50 note:never", "200")
+				n := start(w, "step:50 note:never")
 				stream := follow(w, 0)
 				if time.Sleep(time.Second); moves {
 					rollOut(w)
@@ -346,7 +355,7 @@ func TestCancellingAbortsTheStepWhereverItRuns(t *testing.T) {
 				if time.Sleep(2 * heartbeat.Interval); len(s.seen(&s.aborted)) != 1 {
 					t.Error("the step goes on")
 				}
-				w.ExpectMessages("x", stream, 0, chunk(1, "s0"), "event: cancelled\ndata: the run was cancelled\n\n", closed)
+				w.ExpectMessages("x", stream, 0, chunk(n+1, "s0"), "event: cancelled\ndata: the run was cancelled\n\n", closed)
 				w.ExpectLog(time.Minute, "x", "")
 				expectState(w, 0, "cancelled")
 			})
@@ -446,7 +455,7 @@ func TestARunThatDivergesWaitsForAReleaseThatFits(t *testing.T) {
 
 func TestARestoredRunWaitsToBeResumed(t *testing.T) {
 	inWorld(t, func(t *testing.T, w *World, s *service) {
-		post(w, "/start", "step:0 sleep:10 step:0 note:paid step:50", "200")
+		n := start(w, "step:0 sleep:10 step:0 note:paid step:50")
 		before := Moment()
 		w.ExpectLog(11*time.Second, "x", "paid@1")
 		w.RestoreCell("x", before)
@@ -456,7 +465,7 @@ func TestARestoredRunWaitsToBeResumed(t *testing.T) {
 		if time.Sleep(time.Second); w.Traffic().StoppedRuns != (control.StoppedRuns{Held: 1, Cell: "x"}) || len(s.seen(&s.aborted)) != 1 {
 			t.Errorf("the runs count as %+v, and %d steps were aborted", w.Traffic().StoppedRuns, len(s.seen(&s.aborted)))
 		}
-		w.ExpectMessages("x", follow(w, 3), 0, restart(1))
+		w.ExpectMessages("x", follow(w, n+3), 0, restart(0), chunk(n+1, "s0"))
 		Must(w.Operator.SteerRuns(t.Context(), cellops.SteerOrder{Cell: "x"}))
 		w.ExpectLog(time.Minute, "x", "paid@2")
 		if keys := s.seen(&s.keys); len(keys) != 5 || keys[1] != keys[3] {
@@ -483,8 +492,8 @@ func TestAnImportedRunWaitsAndHasKeysOfItsOwn(t *testing.T) {
 	})
 }
 
-// A node of 0.5.0 fires the timer that is stored as due first, and leaves that time as the cell's wake time.
-func TestRunsOutlastANodeThatKnowsNone(t *testing.T) {
+// Sluice 0.5.0 has stored the time of the runs' timer, as it is in the table, as some cells' wake time.
+func TestARunGoesOnThatAnOlderNodeHasLeftParked(t *testing.T) {
 	inWorld(t, func(t *testing.T, w *World, _ *service) {
 		post(w, "/start", "sleep:60 note:end", "200")
 		time.Sleep(time.Second)

@@ -29,15 +29,21 @@ func (l *leg) transact(c *kernel.Call, name string, f app.Closure) (app.Reply, e
 	}
 	done, err := tasks.TransactFor(l.line, kernel.Job[transacted]{
 		Run: func(in *kernel.Call) (transacted, error) {
-			if r, err := runOf(in, l.name); r.Number == 0 || err != nil {
+			r, err := runOf(in, l.name)
+			if r.Number == 0 || err != nil {
 				return transacted{}, err
 			}
+			kernel.State[starter](in).Run = r
 			in.View.CausedBy(c.View.Onward())
 			var out app.Outcome
 			if err := in.RunApp(kernel.Event{Kind: "Transact"}, func(ctx context.Context) (err error) {
 				out, err = in.Deliver(ctx, app.Event{Kind: app.OnTransact, Closure: f})
 				return cmp.Or(err, delivery.CheckPayload("a result", out.Result))
 			}); err != nil {
+				return transacted{}, err
+			}
+			kernel.State[starter](in).Run = rundb.Run{}
+			if err := bequeathIfCancelled(in, r); err != nil {
 				return transacted{}, err
 			}
 			return l.recordIn(in, entryOf(rundb.Transact, name, out.Result, nil))

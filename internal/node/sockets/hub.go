@@ -22,6 +22,8 @@ var errSocketMemory = fmt.Errorf("%w: it has as many sockets as its limits.memor
 type Hubs struct {
 	// OrphanAfter is how long a socket may go without a gateway asking for its messages before it is closed.
 	OrphanAfter time.Duration
+	// Refill, if set, is asked before App.OnDrain. It reports whether Sluice itself was waiting to send the socket more.
+	Refill func(c *kernel.Call, socket string) (bool, error)
 	// sockets counts the members of all hubs.
 	sockets atomic.Int64
 	// mu guards the hubs and their members too.

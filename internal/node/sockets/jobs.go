@@ -82,11 +82,18 @@ func neverRan(failure error) bool {
 // drainJob tells the app that a socket has had all its messages.
 func (hs *Hubs) drainJob(id string) kernel.Job[reply.Answer] {
 	return hs.socketJob(id, kernel.NewEvent("OnDrain", id, 0), func(c *kernel.Call, socket socketdb.Socket) (bool, error) {
-		due := socket.Drain && socket.Phase == socketdb.Open
-		if due && !c.App.Has(app.OnDrain) {
-			return false, errors.Join(socketdb.Of(c.DB).SetDrain(id, false), socketdb.OutboxOf(c.DB).Send(lacking(id, closeInternalError, "OnDrain")))
+		if err := socketdb.Of(c.DB).SetDrain(id, false); err != nil || !socket.Drain || socket.Phase != socketdb.Open {
+			return false, err
 		}
-		return due, socketdb.Of(c.DB).SetDrain(id, false)
+		if hs.Refill != nil {
+			if refilled, err := hs.Refill(c, id); refilled || err != nil {
+				return false, err
+			}
+		}
+		if !c.App.Has(app.OnDrain) {
+			return false, socketdb.OutboxOf(c.DB).Send(lacking(id, closeInternalError, "OnDrain"))
+		}
+		return true, nil
 	}, func(ctx context.Context, c *kernel.Call) error {
 		return c.Notify(ctx, app.Event{Kind: app.OnDrain, Name: id})
 	})

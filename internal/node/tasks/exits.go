@@ -30,8 +30,13 @@ func (r *Roster) NoteExits(nodes ...string) (awaited bool) {
 
 // HasExited reports whether a task's node is known to have ended.
 func (r *Roster) HasExited(task string) bool {
-	_, node, _ := strings.Cut(task, nodeMark)
 	r.exits.mu.Lock()
 	defer r.exits.mu.Unlock()
-	return slices.Contains(r.exits.nodes, node)
+	return slices.Contains(r.exits.nodes, NodeOf(task))
+}
+
+// NodeOf returns the name of the node that runs a task.
+func NodeOf(task string) string {
+	_, node, _ := strings.Cut(task, nodeMark)
+	return node
 }

@@ -13,10 +13,11 @@ import (
 	"sluice.dev/sluice/internal/node/celldb/taskdb"
 	"sluice.dev/sluice/internal/node/delivery"
 	"sluice.dev/sluice/internal/node/kernel"
+	"sluice.dev/sluice/internal/protocol/evidence"
 	"sluice.dev/sluice/internal/protocol/link"
 )
 
-// keptPrefix begins the name of a kept task. No timer has such a name, so a node of 0.5.0 tells the task that it is not wanted.
+// keptPrefix begins the name of a kept task. No timer has such a name.
 const keptPrefix = "kept:"
 
 // Kept is a task that runs and reports as one from [Start] does, but whose record its [Keeper] has, and checks with [Roster.Watch].
@@ -100,6 +101,12 @@ func (l *Line) Flush() error {
 
 // Departed reports whether the cell is not known to be on this node.
 func (l *Line) Departed() bool { return l.kernel.Engine.Holds(l.ctx, l.cell) != nil }
+
+// IsWanted is false once the task's context has ended.
+func (l *Line) IsWanted() bool { return l.ctx.Err() == nil }
+
+// Tell counts a piece of the task's work as evidence on the release.
+func (l *Line) Tell(call evidence.Call) { l.kernel.Tell(l.cell, call) }
 
 // TransactFor runs a job on a kept task's cell, as [Transact] does. After an error it may or may not have taken effect.
 func TransactFor[T any](l *Line, j kernel.Job[T]) (T, error) {

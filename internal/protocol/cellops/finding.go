@@ -28,7 +28,7 @@ type Question struct {
 	IncludeMigrated bool `json:"includeMigrated,omitempty"`
 	// IncludeDeleted also brings back cells that their users or an operator have deleted since.
 	IncludeDeleted bool `json:"includeDeleted,omitempty"`
-	// IncludeUnknown also undoes a Withdrawn migration whose commit does not say what it did.
+	// IncludeUnknown also undoes a Withdrawn migration whose commit does not say what it did, and takes a cell that is StepsOnly.
 	IncludeUnknown bool `json:"includeUnknown,omitempty"`
 	// Unopened goes by what commits say of themselves, and compares no values. That may count a cell too many, so it is never for a restore.
 	Unopened bool `json:"unopened,omitempty"`
@@ -64,9 +64,11 @@ const (
 	Unreadable
 	// Doubted means that nothing speaks for taking the cell but Decision.KeepsMigration.
 	Doubted
+	// StepsOnly means that the releases changed no data, but that a run's journal may have the results of their steps.
+	StepsOnly
 )
 
-var verdictNames = []string{"untouched", "take", "migratedOnly", "alreadyUndone", "staysDeleted", "imported", "unattributed", "unreadable", "doubted"}
+var verdictNames = []string{"untouched", "take", "migratedOnly", "alreadyUndone", "staysDeleted", "imported", "unattributed", "unreadable", "doubted", "stepsOnly"}
 
 func (v Verdict) String() string { return nameOf(verdictNames, v) }
 

@@ -12,7 +12,7 @@ const MaxRestoreID = 1<<26 - 1
 const MaxBackupAge = 1<<25 - 1
 
 // Origin says who made a commit, and what it did to the data that the app can see. That data is the app's tables, and
-// the timers, mail and tasks that its code set. The zero Origin is unknown, as it is for all that Sluice 0.2.0 and earlier stored.
+// the timers, mail, tasks and runs that its code set or ended. The zero Origin is unknown, as it is for all that Sluice 0.2.0 and earlier stored.
 type Origin struct {
 	Maker  Maker  `json:"by"`
 	Impact Impact `json:"impact"`
@@ -37,6 +37,10 @@ type Origin struct {
 	// OldLongestTail. The cell has all of them, as the commit left it.
 	LongTails bool `json:"-"`
 }
+
+// BeginsLeg reports whether the commit has had its release call a run's function. That changes no data, but the run's journal
+// may have the release's results from then on. They stay there whichever release saves them, as after a move in the middle of a step.
+func (o Origin) BeginsLeg() bool { return o.Maker == ByApp && o.Impact == NoImpact }
 
 // OldLongestTail is the longest of the MigrationTails that a commit of format 2 could carry.
 const OldLongestTail = 13

@@ -46,6 +46,8 @@ type Reach struct {
 	Unreadable      int `json:"unreadable"`
 	// KeepMigration counts the cells, taken or not, that have Decision.KeepsMigration.
 	KeepMigration int `json:"keepMigration,omitempty"`
+	// StepsOnly counts the cells that are left with that verdict.
+	StepsOnly int `json:"stepsOnly,omitempty"`
 }
 
 // Tally counts what a restore has done, earlier attempts included.

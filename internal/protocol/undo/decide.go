@@ -56,7 +56,7 @@ func (t tree) decide(q cellops.Question) cellops.Decision {
 	case q.Undo != 0:
 		return t.undoRestore(q)
 	case q.BeforeRelease != 0:
-		return t.withDoubts(t.undoReleases(q), q)
+		return t.withDoubts(t.withLegs(t.undoReleases(q), q), q)
 	}
 	t = t.throughIdleRestores()
 	d := t.undoSince(q)
@@ -89,7 +89,7 @@ func Shown(steps cellops.Steps, q cellops.Question) cellops.Point {
 func (t tree) undoReleases(q cellops.Question) cellops.Decision {
 	harms := func(s cellops.Step) bool { return isHarm(s, q) }
 	migrates := func(s cellops.Step) bool { return onlyMigrates(s, q) }
-	later := func(s cellops.Step) bool { return isWrite(s) && !isOfReleases(s, q) }
+	later := func(s cellops.Step) bool { return isOthersWrite(s, q) }
 	doubted := func(s cellops.Step) bool { return harms(s) && isUnknown(s) }
 	ends := func(s cellops.Step) bool { return endsCell(s, q) }
 	current := t.after(t.last(t.lineage, ends))
@@ -211,6 +211,9 @@ func isReleases(s cellops.Step) bool {
 func isWrite(s cellops.Step) bool {
 	return s.Impact >= cellops.DataChanged && (s.Maker == cellops.ByApp || s.Maker == cellops.ByOperator || s.Maker == cellops.ByUnknown)
 }
+
+// isOthersWrite reports whether a step is a write that the releases in question have not made.
+func isOthersWrite(s cellops.Step, q cellops.Question) bool { return isWrite(s) && !isOfReleases(s, q) }
 
 // isDeletion reports whether the app or an operator asked for the cell to be deleted.
 func isDeletion(s cellops.Step) bool {

@@ -15,7 +15,7 @@ import (
 
 // stepsOf reads a cell's story, one word for each step. Step i is made in second 100+i, and takes the cell from commit i to i+1.
 //
-// A word is its release and a kind: write, upkeep, mail, added (a migration that only adds), migrated (one that changes data), deleted
+// A word is its release and a kind: write, upkeep, leg, mail, added (a migration that only adds), migrated (one that changes data), deleted
 // (by the app), exec, import, removed (by an operator), ? (no origin), ?gone, or back:N, the restore with the ID i to before step N.
 // The kind away is a restore to long before the story, when the cell did not exist.
 // A story that begins with the word "new" is of a cell that did not exist before it.
@@ -30,6 +30,7 @@ func stepsOf(story string) (steps cellops.Steps) {
 		s.Origin = map[string]cellops.Origin{
 			"write":    {Maker: cellops.ByApp, Impact: cellops.DataChanged},
 			"upkeep":   {Maker: cellops.ByUpkeep},
+			"leg":      {Maker: cellops.ByApp},
 			"mail":     {Maker: cellops.ByUpkeep, MovedMail: true},
 			"added":    {Maker: cellops.ByMigration, Impact: cellops.SchemaAdded},
 			"migrated": {Maker: cellops.ByMigration, Impact: cellops.DataChanged},

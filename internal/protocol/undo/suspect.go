@@ -20,11 +20,14 @@ type Suspect struct {
 	first, last int
 }
 
-// FirstSuspect returns the run to before which Decide takes the cell, if equal values would clear the run.
+// FirstSuspect returns the first run for which Decide takes the cell, if equal values would clear the run.
 // That goes for a cell with no later write too, since it may get one before its turn.
 func FirstSuspect(steps cellops.Steps, q cellops.Question) (_ Suspect, found bool) {
-	d := Decide(steps, q)
-	if q.BeforeRelease == 0 || q.Undo != 0 || d.Verdict != cellops.Take {
+	if q.BeforeRelease == 0 || q.Undo != 0 {
+		return Suspect{}, false
+	}
+	d := treeOf(assumingWrites(steps)).undoReleases(q)
+	if d.Verdict != cellops.Take {
 		return Suspect{}, false
 	}
 	t := treeOf(steps)

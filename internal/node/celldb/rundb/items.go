@@ -21,10 +21,14 @@ const (
 	Journal List = "journal"
 	// Output has chunks.
 	Output List = "output"
-	// Signals has those that no wait has taken, named by their events.
+	// Signals has those that no wait has taken, named by their events. An item's number is when it came, in Unix microseconds, or else one more than the last.
 	Signals List = "signals"
 	// Followers has the names of streams.
 	Followers List = "followers"
+	// Laggards has the streams that get a run's output in parts, and are not among its followers yet. It is a list of the zero Run.
+	Laggards List = "laggards"
+	// Successor has at most one item, which is named by the id of the run that gets the signals which this run leaves.
+	Successor List = "successor"
 )
 
 // Kind says what an entry of a journal is. Its texts are stored.
@@ -55,10 +59,10 @@ func (tb Table) Put(r Run, list List, item Item) error {
 	return tb.write(`INSERT INTO _sluice_run_items VALUES (?, ?, ?, ?, ?, ?, ?)`, r.Number, string(list), item.Seq, string(item.Kind), item.Name, item.Failed, item.Data)
 }
 
-// Append adds an item after the list's last.
-func (tb Table) Append(r Run, list List, name string, data []byte) error {
-	return tb.write(`INSERT INTO _sluice_run_items SELECT ?1, ?2, coalesce(max(seq), 0) + 1, '', ?3, 0, ?4 FROM _sluice_run_items WHERE run = ?1 AND list = ?2`,
-		r.Number, string(list), name, data)
+// Append adds an item's name and data after the list's last item. The item keeps its number if that is high enough.
+func (tb Table) Append(r Run, list List, item Item) error {
+	return tb.write(`INSERT INTO _sluice_run_items SELECT ?1, ?2, max(coalesce(max(seq), 0) + 1, ?3), '', ?4, 0, ?5 FROM _sluice_run_items WHERE run = ?1 AND list = ?2`,
+		r.Number, string(list), item.Seq, item.Name, item.Data)
 }
 
 // write leaves the app's last_insert_rowid() as it is.
@@ -68,10 +72,14 @@ func (tb Table) write(query string, args ...any) error {
 
 const selectItems = `SELECT seq, kind, name, failed, data FROM _sluice_run_items WHERE run = ? AND list = ? `
 
+func itemIn(row *sqlite3.Stmt) Item {
+	return Item{row.ColumnInt64(0), Kind(row.ColumnText(1)), row.ColumnText(2), row.ColumnBool(3), row.ColumnBlob(4, nil)}
+}
+
 func (tb Table) items(query string, args ...any) (items []Item, err error) {
 	err = tb.use(func(c celldb.SQL) error {
 		return c.Run(query, func(row *sqlite3.Stmt) bool {
-			items = append(items, Item{row.ColumnInt64(0), Kind(row.ColumnText(1)), row.ColumnText(2), row.ColumnBool(3), row.ColumnBlob(4, nil)})
+			items = append(items, itemIn(row))
 			return true
 		}, args...)
 	})
@@ -81,6 +89,22 @@ func (tb Table) items(query string, args ...any) (items []Item, err error) {
 // From returns a list's items from a number on.
 func (tb Table) From(r Run, list List, seq int64) ([]Item, error) {
 	return tb.items(selectItems+`AND seq >= ? ORDER BY seq`, r.Number, string(list), seq)
+}
+
+// ChunksAfter returns the first chunks above a number: one at least, if there is any, and more while they are within a weight.
+func (tb Table) ChunksAfter(r Run, seq, weight int64) (chunks []Item, more bool, err error) {
+	err = tb.use(func(c celldb.SQL) error {
+		return c.Run(selectItems+`AND seq > ? ORDER BY seq`, func(row *sqlite3.Stmt) bool {
+			chunk := itemIn(row)
+			weight -= ChunkWeight + int64(len(chunk.Data))
+			more = weight < 0 && len(chunks) > 0
+			if !more {
+				chunks = append(chunks, chunk)
+			}
+			return !more
+		}, r.Number, string(Output), seq)
+	})
+	return chunks, more, err
 }
 
 // FirstNamed returns at most one item.

@@ -75,6 +75,13 @@ type Run struct {
 	LastChunk, FirmChunk, OutputBytes int64
 }
 
+// NumberChunksFrom has the next chunks numbered from a time. A reader may have had chunks that the cell has lost, as by a restore
+// or a deletion, and their numbers must not come again.
+func (r *Run) NumberChunksFrom(now time.Time) {
+	r.LastChunk = max(r.LastChunk, now.UnixMicro())
+	r.FirmChunk = r.LastChunk
+}
+
 // Table is a cell's runs, as one session has them.
 type Table struct{ db *celldb.Session }
 
@@ -203,9 +210,7 @@ func (tb Table) HoldAll(reason string, now time.Time) error {
 	for _, r := range live {
 		r.State, r.Reason, r.Leg, r.Failures, r.Due = Held, reason, "", 0, 1
 		err = cmp.Or(err, tb.DropUnfirm(&r))
-		// A reader may have had chunks that the file lacks, so their numbers must not come again.
-		r.LastChunk = max(r.LastChunk, now.UnixMicro())
-		r.FirmChunk = r.LastChunk
+		r.NumberChunksFrom(now)
 		err = cmp.Or(err, tb.Clear(r, Followers), tb.Save(r))
 	}
 	return err

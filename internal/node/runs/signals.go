@@ -1,0 +1,138 @@
+package runs
+
+import (
+	"cmp"
+	"fmt"
+	"slices"
+
+	"sluice.dev/sluice/internal/node/app"
+	"sluice.dev/sluice/internal/node/celldb/rundb"
+	"sluice.dev/sluice/internal/node/delivery"
+	"sluice.dev/sluice/internal/node/kernel"
+)
+
+const (
+	maxSignals     = 1000
+	microsPerMilli = 1000
+)
+
+var errTooManySignals = fmt.Errorf("the run has %d signals that it has not waited for, or its journal would have over %d MiB", maxSignals, MaxJournalBytes>>20)
+
+// Signal implements sluice.SignalRun.
+func Signal(c *kernel.Call, id, event string, payload []byte) error {
+	if err := cmp.Or(checkName("an event's name", event), delivery.CheckPayload("a signal", payload)); err != nil {
+		return err
+	}
+	return command(c, id, func(table rundb.Table, r rundb.Run) error {
+		if !isLive(r) {
+			return app.ErrNoRun
+		}
+		if waiting, err := table.Length(r, rundb.Signals); err != nil || waiting >= maxSignals || r.JournalBytes+int64(len(payload)) > MaxJournalBytes {
+			return cmp.Or(err, errTooManySignals)
+		}
+		return giveSignals(c, r, []rundb.Item{{Seq: now(c) * microsPerMilli, Name: event, Data: payload}})
+	})
+}
+
+// giveSignals adds signals after those that a run has, and saves the run.
+func giveSignals(c *kernel.Call, r rundb.Run, signals []rundb.Item) error {
+	if len(signals) == 0 {
+		return nil
+	}
+	for _, signal := range signals {
+		r.JournalBytes += int64(len(signal.Data))
+		if r.State == rundb.Waiting && r.Wait.Kind == rundb.WaitFor && r.Wait.Name == signal.Name {
+			r.Due = now(c)
+		}
+		if err := rundb.Of(c.DB).Append(r, rundb.Signals, signal); err != nil {
+			return err
+		}
+	}
+	return rundb.Of(c.DB).Save(r)
+}
+
+// signalFor returns the signal that ends a run's wait. One that came after the wait's deadline is left for the next wait, however late the run wakes.
+func signalFor(c *kernel.Call, r rundb.Run) (_ rundb.Item, found bool, _ error) {
+	if r.Wait.Kind != rundb.WaitFor {
+		return rundb.Item{}, false, nil
+	}
+	first, err := rundb.Of(c.DB).FirstNamed(r, rundb.Signals, r.Wait.Name)
+	if len(first) == 0 || err != nil {
+		return rundb.Item{}, false, err
+	}
+	// While the wait lasts, no signal is late, whatever the clock of the node that took it said.
+	return first[0], min(first[0].Seq/microsPerMilli, now(c)) < r.Wait.Until, nil
+}
+
+// starter is the state of a run's own transaction. While the app's code runs there, it has that run as the transaction found it.
+type starter struct{ rundb.Run }
+
+// signalsToInherit returns the signals of a run that has ended, if its own transaction is starting the next run of its id.
+// Any other run of that id is a new job, which an approval that was meant for the last must not reach.
+func signalsToInherit(c *kernel.Call, ended rundb.Run) ([]rundb.Item, error) {
+	if own := kernel.StateIfAny[starter](c); own == nil || own.ID != ended.ID {
+		return nil, nil
+	}
+	return rundb.Of(c.DB).From(ended, rundb.Signals, 0)
+}
+
+// noteSuccessor makes a new run the successor of the run whose transaction has started it, if it has that run's function and another id.
+func noteSuccessor(c *kernel.Call, started rundb.Run) error {
+	own := kernel.StateIfAny[starter](c)
+	if own == nil || own.Function != started.Function || own.ID == started.ID {
+		return nil
+	}
+	table := rundb.Of(c.DB)
+	r, err := table.Find(own.ID)
+	if err != nil || r.Nonce != own.Nonce {
+		return err
+	}
+	return cmp.Or(table.Clear(r, rundb.Successor), table.Append(r, rundb.Successor, rundb.Item{Name: started.ID}))
+}
+
+// bequeathIfCancelled is called when the app's code in a run's transaction is over, and so has named the run's successor.
+func bequeathIfCancelled(c *kernel.Call, was rundb.Run) error {
+	r, err := rundb.Of(c.DB).Find(was.ID)
+	if err != nil || r.Nonce != was.Nonce || isLive(r) {
+		return err
+	}
+	return bequeathSignals(c, r)
+}
+
+// bequeathSignals gives the signals that a run has left at its end to its successor. Without one, they stay until the run is forgotten.
+func bequeathSignals(c *kernel.Call, ended rundb.Run) error {
+	if own := kernel.StateIfAny[starter](c); own != nil && own.Nonce == ended.Nonce {
+		return nil // See bequeathIfCancelled.
+	}
+	table := rundb.Of(c.DB)
+	heir, err := heirOf(table, ended)
+	if heir.Number == 0 || err != nil {
+		return err
+	}
+	left, leftErr := table.From(ended, rundb.Signals, 0)
+	own, ownErr := table.From(heir, rundb.Signals, 0)
+	if err := cmp.Or(leftErr, ownErr, table.Clear(ended, rundb.Signals), table.Clear(heir, rundb.Signals)); err != nil {
+		return err
+	}
+	for _, signal := range own {
+		heir.JournalBytes -= int64(len(signal.Data))
+	}
+	all := slices.Concat(left, own)
+	slices.SortStableFunc(all, func(a, b rundb.Item) int { return cmp.Compare(a.Seq, b.Seq) })
+	return giveSignals(c, heir, all)
+}
+
+// heirOf returns the first in a run's line of successors that has not ended, or the zero Run.
+func heirOf(table rundb.Table, r rundb.Run) (rundb.Run, error) {
+	for passed := map[string]bool{}; r.Number != 0 && !passed[r.ID]; {
+		passed[r.ID] = true
+		successor, err := table.From(r, rundb.Successor, 0)
+		if len(successor) == 0 || err != nil {
+			return rundb.Run{}, err
+		}
+		if r, err = table.Find(successor[0].Name); isLive(r) || err != nil {
+			return r, err
+		}
+	}
+	return rundb.Run{}, nil
+}

@@ -1,0 +1,125 @@
+package runs_test
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"math/rand/v2"
+	"net/http"
+	"strings"
+	"testing"
+	"time"
+
+	"sluice.dev/sluice"
+	. "sluice.dev/sluice/internal/node/nodetest"
+)
+
+// relay is an app whose run notes two signals, and then hands over in the way that its input names. /say signals the newest run.
+func relay() App {
+	app := agent(func(ctx context.Context, run *sluice.Run, way []byte) error {
+		for range 2 {
+			text, err := run.WaitFor(ctx, "go", 0)
+			if err == nil {
+				err = note(ctx, run, string(text))
+			}
+			if err != nil {
+				return err
+			}
+		}
+		_, err := run.Transact(ctx, "again", func(ctx context.Context) ([]byte, error) {
+			next := run.ID() + "+"
+			if string(way) == "same id" {
+				next = run.ID()
+			}
+			if string(way) != "return" {
+				Check(sluice.CancelRun(ctx, run.ID()))
+			}
+			return nil, sluice.StartRun(ctx, next, "agent", way)
+		})
+		return err
+	})
+	others := app.Handler
+	app.Handler = http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		text, says := strings.CutPrefix(r.URL.Path, "/say/")
+		if !says {
+			others.ServeHTTP(w, r)
+			return
+		}
+		var newest string
+		Check(sluice.Tx(r.Context()).QueryRow(`SELECT max(id) FROM _sluice_runs`).Scan(&newest))
+		Check(sluice.SignalRun(r.Context(), newest, "go", []byte(text)))
+	})
+	return app
+}
+
+func TestEverySignalReachesARunOrItsSuccessors(t *testing.T) {
+	for seed := range uint64(9) {
+		way := []string{"same id", "cancel", "return"}[seed%3]
+		t.Run(fmt.Sprint(way, seed), func(t *testing.T) {
+			InWorld(t, relay(), func(t *testing.T, w *World) {
+				w.Linked = true
+				random := rand.New(rand.NewPCG(seed, 0))
+				w.Store.Latency.Store(int64(30 * time.Millisecond))
+				start(w, way)
+				var said []string
+				for i := range 26 {
+					said = append(said, string(rune('a'+i)))
+					post(w, "/say/"+said[i], "", "200")
+					switch random.IntN(12) {
+					case 0:
+						rollOut(w)
+					case 1:
+						time.Sleep(time.Second)
+					}
+				}
+				w.Store.Latency.Store(0)
+				time.Sleep(time.Minute)
+				order := "rowid"
+				if way == "return" { // The successor is under way before the run has ended.
+					order = "text"
+				}
+				w.Expect(w.Script("x", `SELECT group_concat(substr(text, 1, 1), '' ORDER BY `+order+`) FROM log`), "200 "+strings.Join(said, "")+".")
+			}, WithGrace)
+		})
+	}
+}
+
+func TestANewJobGetsNoSignalOfTheLast(t *testing.T) {
+	inWorld(t, func(_ *testing.T, w *World, _ *service) {
+		start(w, "sleep:5")
+		post(w, "/signal", "stale", "200")
+		expectState(w, 6*time.Second, "done")
+		start(w, "wait:5")
+		w.ExpectLog(time.Minute, "x", "late@1")
+	})
+}
+
+// A run that is held wakes as late as anyone likes.
+func TestAWaitTakesNoSignalThatCameAfterItsDeadline(t *testing.T) {
+	for after, want := range map[time.Duration]string{time.Second: "yes@1 late@1", time.Minute: "late@1 yes@1"} {
+		t.Run(after.String(), func(t *testing.T) {
+			inWorld(t, func(_ *testing.T, w *World, _ *service) {
+				start(w, "wait:30 wait:1")
+				time.Sleep(time.Second)
+				waiting := Moment()
+				steer(w, true)
+				w.RestoreCell("x", waiting)
+				time.Sleep(after)
+				post(w, "/signal", "yes", "200")
+				time.Sleep(time.Minute)
+				steer(w, false)
+				w.ExpectLog(time.Minute, "x", want)
+			})
+		})
+	}
+}
+
+func TestAnEmptyResultIsTheSameInAReplay(t *testing.T) {
+	InWorld(t, agent(func(ctx context.Context, run *sluice.Run, _ []byte) error {
+		page, err := run.Step(ctx, "fetch", func(context.Context, string) ([]byte, error) { return []byte{}, nil })
+		return cmp.Or(err, run.Sleep(ctx, fmt.Sprint(page == nil), time.Second))
+	}), func(_ *testing.T, w *World) {
+		start(w, "")
+		expectState(w, time.Minute, "done")
+	})
+}

@@ -21,6 +21,7 @@ import (
 //
 // Step does outside work. It runs again, with the same key, only if its node dies or its grace runs out. Transact is a transaction on
 // the run's cell, and takes effect once. The result of either is saved, and so is its error, which comes back as a [StepError].
+// An empty result or payload is nil.
 // Sleep and WaitFor hold no goroutine. WaitFor returns the payload of a signal from [SignalRun], or [ErrWaitTimedOut]. A timeout of zero is none.
 // Write adds to the output that [FollowRun] streams.
 //
@@ -61,6 +62,7 @@ func StartRun(ctx context.Context, id, function string, input []byte) error {
 }
 
 // SignalRun gives a payload to one WaitFor of that event. If the run does not wait for it yet, the signal is kept until it does.
+// Those that a run leaves at its end go to its successor: a run that one of its own transactions has started under its id, or with its function.
 func SignalRun(ctx context.Context, id, event string, payload []byte) error {
 	return do(ctx, app.Effect{Op: app.SignalRun, Name: id, Topic: event, Data: payload})
 }
@@ -82,7 +84,7 @@ func RunState(ctx context.Context, id string) (string, error) {
 }
 
 // FollowRun is [Stream] for a run's output, from the chunk that follows the one whose id is after, or from the first for zero.
-// Each chunk is a server-sent event with a number as its id. The event "restart" says that a step runs again: the reader drops
+// Each chunk is a server-sent event with a number as its id. The event "restart" says that chunks are void: the reader drops
 // the chunks whose ids are above that event's. The stream ends with the run, after an event "failed" or "cancelled" unless the run is done.
 func FollowRun(ctx context.Context, id string, after int64) (stream string, err error) {
 	reply, err := ask(ctx, app.Effect{Op: app.FollowRun, Name: id, Number: after})

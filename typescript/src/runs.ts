@@ -11,7 +11,8 @@ export interface Step {
 /**
  * What a run's function is given. That function is called again from its start after each wait, move or crash, and its earlier calls are then
  * answered from the run's journal. So it must make the same calls in the same order, and do all that can vary, such as reading the clock, inside
- * a step or a transaction. The calls take turns, also under `Promise.all`, and one cannot contain another. Values are saved as structured clones.
+ * a step or a transaction. The calls take turns, also under `Promise.all`, and one cannot contain another. A run that gives a sleep or
+ * a wait to `Promise.race` is stuck. Values are saved as structured clones.
  */
 export interface Run extends Context {
   /** The id that the run was started with. */
@@ -27,7 +28,7 @@ export interface Run extends Context {
   sleep(name: string, ms: number): Promise<void>;
   /** Resolves to the payload of the next `cell.signalRun` of that event. After `timeout` milliseconds, it throws a `SluiceError` with the code `timed-out`. */
   waitFor<T = unknown>(event: string, options?: { readonly timeout?: number }): Promise<T>;
-  /** Adds to the output that `cell.followRun` streams. Each chunk is one event's data. */
+  /** Adds to the output that `cell.followRun` streams. Each chunk is one event's data. It throws while a step runs, unless that step calls it. */
   write(chunk: string): Promise<void>;
 }
 

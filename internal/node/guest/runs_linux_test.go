@@ -31,6 +31,30 @@ const runs = {
 	throws() { throw new Error("on purpose"); },
 	typo: (run) => run.nothing(),
 	typoInside: (run) => run.transact("a", (cell) => cell.nothing()),
+	typoOfNodes: () => Buffer.from(undefined),
+	typoOfAClass() { throw new (class extends TypeError { name = "Invalid"; })("no"); },
+	quotedTypo() { throw new Error("TypeError: quoted"); },
+	typoInAStep: (run) => run.step("a", (step) => step.nothing()),
+	async typoCaught(run) {
+		await run.step("a", (step) => step.nothing()).catch(() => {});
+		await run.sleep("b", 1);
+		await run.step("c", (step) => step.nothing()).catch(() => {});
+	},
+	offline: (run) => run.step("a", () => { throw new TypeError("fetch failed"); }),
+	unhandled: (run) => run.step("a", () => new Promise(() => void Promise.reject(new Error("lost")))),
+	race: (run) => Promise.race([run.sleep("a", 1).then(() => 1), run.waitFor("b")]).catch(() => {}),
+	lateRace: (run) => Promise.any(["a", "b"].map((name) => run.step(name, () => 1).then(() => run.waitFor(name)))),
+	async noRace(run) {
+		await Promise.race([run.step("a", () => Promise.race([1, 2])), run.step("b", () => 1)]);
+		await Promise.all([run.sleep("c", 1), run.sleep("d", 1)]);
+	},
+	async writesBeside(run) {
+		let begin, end;
+		const [begun, ended] = [new Promise((resolve) => (begin = resolve)), new Promise((resolve) => (end = resolve))];
+		const written = begun.then(() => { const written = run.write("chunk"); end(); return written; }).catch((error) => error.message);
+		await run.step("a", () => (begin(), ended));
+		throw new Error(await written);
+	},
 	unsavable: (run) => run.step("a", () => () => 1),
 	async blocks(run) {
 		await run.step("a", ({ abortSignal }) => aborted(abortSignal, "the step")).finally(() => console.log("went on"));
@@ -64,6 +88,8 @@ func TestHowRunsEndInAGuest(t *testing.T) {
 		}
 		for cell, want := range map[string]string{
 			"values": "done 5", "beside": "done 4", "throws": "failed 0 on purpose", "typo": "stuck 0", "typoInside": "stuck 0", "unsavable": "failed 1 SluiceError: () => 1 could not be cloned",
+			"typoOfNodes": "stuck 0", "typoOfAClass": "stuck 0", "quotedTypo": "failed 0", "typoInAStep": `stuck 0 step "a"`, "typoCaught": "done 3", "offline": "failed 1",
+			"unhandled": `stuck 0 run "unhandled" keeps being lost`, "race": "stuck 0", "lateRace": "stuck 1", "noRace": "done 4", "writesBeside": "failed 1 a replay would drop",
 		} {
 			r.Expect(r.Request(cell, "/start"), "200")
 			awaitRun(cell, want)

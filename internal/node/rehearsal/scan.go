@@ -17,6 +17,7 @@ import (
 	"sluice.dev/sluice/internal/node/celldb/cellfile"
 	"sluice.dev/sluice/internal/node/kernel"
 	"sluice.dev/sluice/internal/node/redact"
+	"sluice.dev/sluice/internal/node/runs"
 	"sluice.dev/sluice/internal/protocol/cellops"
 	"sluice.dev/sluice/internal/protocol/keyspace"
 )
@@ -93,8 +94,12 @@ func (v *visit) needsAllCells() bool {
 // mayHaveRuns reads no cell. One that has runs has a timer.
 func (v *visit) mayHaveRuns(cell cellops.Info) bool { return cell.Wake != 0 && v.triesRuns() }
 
-// Safeguard: no run holds a rollback.
-func (v *visit) triesRuns() bool { return !v.rollback && v.service.kernel.App.Has(app.OnRun) }
+// triesRuns asks both programs, since a rollback leaves the runs of a release in cells whose program has none.
+func (v *visit) triesRuns() bool {
+	known := v.known.Load()
+	// Safeguard: no run holds a rollback.
+	return !v.rollback && (v.service.kernel.App.Has(app.OnRun) || known == nil || known.Runs)
+}
 
 // hasRuns is true if it cannot tell, so that the cell's trial finds out why.
 func (v *visit) hasRuns(ctx context.Context, image engine.Image) bool {
@@ -212,7 +217,7 @@ func (v *visit) rehearseSome(ctx context.Context, samples []*sample) ([]*sample,
 		schema, spared := v.spare(ctx, next.Image)
 		// Safeguard: every cell's runs are replayed.
 		if next.Runs = v.hasRuns(ctx, next.Image); next.Runs {
-			spared = void
+			spared, next.Former = void, runs.Former{Known: true, Functions: v.service.kernel.App.Runs}
 		} else if !v.needsAllCells() {
 			spared = alike
 		}

@@ -44,6 +44,8 @@ type trial struct {
 	Spare     int
 	// Runs has the journals of the cell's runs replayed, after App.Check.
 	Runs bool
+	// Former goes with Runs.
+	Former runs.Former
 	// Again says that it has failed before.
 	Again bool
 	// Answers are those that other cells have given to its first run.
@@ -163,7 +165,7 @@ func (p *trialRun) run() error {
 			return err
 		}
 		p.result.Phase = replaying
-		return runs.Rehearse(p.kernel)
+		return runs.Rehearse(p.kernel, p.Former)
 	}
 	p.result.Phase = handling
 	written, err := p.handle()

@@ -48,6 +48,29 @@ func TestTheRehearsalHoldsAReleaseUnderWhichARunDiverges(t *testing.T) {
 	s.expectCalls(t, "0@1")
 }
 
+func TestRunsThatARollbackHasLeftAreRehearsed(t *testing.T) {
+	s, lacking := new(service), agent(nil)
+	lacking.Runs = nil
+	th := NewTheatre(t, agent(s.script))
+	th.Must("POST", "x", "/start", "step:0 wait:0")
+	Eventually(t, "the run waits", func() bool { return th.Must("POST", "x", "/state", "") == "waiting." })
+	rollback := th.Start(2, lacking)
+	Check(th.HandOff(rollback))
+
+	renamed := agent(func(ctx context.Context, run *sluice.Run, _ []byte) error { return note(ctx, run, "") })
+	other := agent(nil)
+	other.Runs = map[string]sluice.RunFunc{"other": s.script}
+	for i, c := range []struct {
+		app      App
+		failures int
+	}{{renamed, 1}, {agent(s.script), 0}, {other, 0}} {
+		order := control.RehearsalOrder{To: th.Start(i+3, c.app).Identity, Ranges: EveryCell}
+		if r := th.Await(order, func(r *control.Rehearsal) bool { return len(r.Failures)+len(r.Passed) > 0 }); len(r.Failures) != c.failures {
+			t.Errorf("release %d has the failures %+v", i+3, r.Failures)
+		}
+	}
+}
+
 // BenchmarkReplay ends a wait of a run whose journal has 1,000 results of 2 KiB. It reads the journal, replays it, and saves the next wait.
 func BenchmarkReplay(b *testing.B) {
 	replayed := make(chan struct{})

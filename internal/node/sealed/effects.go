@@ -70,7 +70,7 @@ func (all *effects) take(c *kernel.Call) (standing []app.Effect, err error) {
 // noteEffects returns the tasks among them.
 func (result *Result) noteEffects(standing []app.Effect) (tasks []app.Closure) {
 	for _, e := range standing {
-		switch e.Op {
+		switch order := (compare.RunOrder{ID: e.Name, Name: e.Topic, Payload: e.Data}); e.Op {
 		case app.Mail:
 			result.Letters = append(result.Letters, compare.Letter{To: e.Name, Payload: e.Data})
 		case app.Emit:
@@ -84,15 +84,16 @@ func (result *Result) noteEffects(standing []app.Effect) (tasks []app.Closure) {
 		case app.Go, app.Start:
 			tasks = append(tasks, e.Closure)
 		case app.StartRun:
-			result.Runs.Started++
+			result.Started = append(result.Started, order)
 		case app.SignalRun:
-			result.Runs.Signalled++
+			result.Signalled = append(result.Signalled, order)
 		case app.CancelRun:
-			result.Runs.Cancelled++
+			result.Stopped = append(result.Stopped, order)
 		case app.Delete, app.Purge:
 			result.DeletesCell = true
 		}
 	}
 	result.Tasks = len(tasks)
+	result.Runs = compare.RunOrders{Started: len(result.Started), Signalled: len(result.Signalled), Cancelled: len(result.Stopped)}
 	return tasks
 }

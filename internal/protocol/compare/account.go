@@ -96,6 +96,11 @@ func (o Outcome) lines() (all []Line) {
 	for _, l := range o.Letters {
 		add("mail", "to %s: %s", l.To, Readable(l.Payload))
 	}
+	for _, kind := range runOrderKinds {
+		for _, order := range kind.list(o) {
+			add(kind.root, "%s %s: %s", order.ID, order.Name, Readable(order.Payload))
+		}
+	}
 	addEach("feed", o.Entries)
 	addEach("sockets.sent", o.Sent)
 	addEach("sockets.broadcast", o.Broadcast)

@@ -107,6 +107,9 @@ func TestWhatIsADifference(t *testing.T) {
 		{"a letter's key", Outcome{Letters: []Letter{{"a", []byte(`{"amount":1}`)}}}, Outcome{Letters: []Letter{{"a", []byte(`{"cents":1}`)}}}, "mail[].payload.amount: missing"},
 		{"a second broadcast", Outcome{Broadcast: [][]byte{nil}}, Outcome{Broadcast: [][]byte{nil, nil}}, "sockets.broadcast: length 1 2"},
 		{"a lost run", Outcome{Runs: RunOrders{Started: 1}}, Outcome{}, "runs.started: length 1 0"},
+		{"the opposite signal", signal("approval", `false`), signal("approval", `true`), "runs.signalled[].payload: value"},
+		{"another event", signal("approval", `1`), signal("refusal", `1`), "runs.signalled[].event: value"},
+		{"a signal that is only counted", Outcome{Runs: RunOrders{Signalled: 1}}, signal("approval", `1`), ""},
 		{"a lost task", Outcome{Tasks: 1}, Outcome{}, "tasks: length 1 0"},
 		{"a little more work", Outcome{Work: Work{100, 1}}, Outcome{Work: Work{2000, 4}}, ""},
 		{"a scan for a lookup", Outcome{Work: Work{100, 1}}, Outcome{Work: Work{20000, 1}}, "sqlite.steps: more work 100 20000"},
@@ -369,4 +372,8 @@ func TestNoUsersKeyOrValueIsInTheFindings(t *testing.T) {
 			t.Fatal(same)
 		}
 	})
+}
+
+func signal(event, payload string) Outcome {
+	return Outcome{Runs: RunOrders{Signalled: 1}, Signalled: []RunOrder{{"job", event, []byte(payload)}}}
 }

@@ -56,14 +56,22 @@ type Outcome struct {
 	// Tasks counts those that were started, and Closes the sockets that were closed.
 	Tasks, Closes int
 	Runs          RunOrders
-	DeletesCell   bool
-	Work          Work
+	// Started, Signalled and Stopped have the orders that Runs counts. A program of Sluice 0.6.0 leaves them out.
+	Started, Signalled, Stopped []RunOrder
+	DeletesCell                 bool
+	Work                        Work
 	// Calls are those that would have changed something at another service.
 	Calls []Call
 }
 
 // RunOrders counts what an event has asked of its cell's durable runs.
 type RunOrders struct{ Started, Signalled, Cancelled int }
+
+// RunOrder starts, signals or cancels a run. Name is the function or the event, and Payload the input or the signal.
+type RunOrder struct {
+	ID, Name string
+	Payload  []byte
+}
 
 // Call is an HTTP request that the app has tried to send.
 type Call struct {

@@ -52,14 +52,19 @@ func (r Runs) compareWrites(o *Observation, words Words) {
 	each("timers.cancelled", func(run Outcome) any { return r.cancelledTree(run) })
 	wholes("timers.set", func(run Outcome) []any { return wholeTimers(run.Timers) })
 	each("tasks", func(run Outcome) any { return tally(run.Tasks) })
-	each("runs.started", func(run Outcome) any { return tally(run.Runs.Started) })
-	each("runs.signalled", func(run Outcome) any { return tally(run.Runs.Signalled) })
-	each("runs.cancelled", func(run Outcome) any { return tally(run.Runs.Cancelled) })
 	each("sockets.closed", func(run Outcome) any { return tally(run.Closes) })
 	each("cell.deleted", func(run Outcome) any { return run.DeletesCell })
 	w.unordered = false
 	each("mail", func(run Outcome) any { return lettersTree(run.Letters) })
 	wholes("mail", func(run Outcome) []any { return lettersTree(run.Letters) })
+	for _, kind := range runOrderKinds {
+		if !kind.areListed(r.Old, r.New, r.Again) {
+			each(kind.root, func(run Outcome) any { return tally(kind.count(run)) })
+			continue
+		}
+		each(kind.root, func(run Outcome) any { return kind.tree(run) })
+		wholes(kind.root, kind.tree)
+	}
 	each("feed", func(run Outcome) any { return payloadsTree(run.Entries) })
 	wholes("feed", func(run Outcome) []any { return payloadsTree(run.Entries) })
 	each("sockets.sent", func(run Outcome) any { return payloadsTree(run.Sent) })

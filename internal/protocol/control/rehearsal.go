@@ -27,7 +27,8 @@ type Schema struct {
 }
 
 // Spares reports whether cells can come from a node with the old schema without being rehearsed.
-func (s Schema) Spares(old Schema) bool { return s.Sum == old.Sum && !s.Checks && !old.Runs }
+// A cell may have runs that its release has no function for, as after a rollback.
+func (s Schema) Spares(old Schema) bool { return s.Sum == old.Sum && !s.Checks && !old.Runs && !s.Runs }
 
 // RehearsalLapse is how long a RehearsalOrder stands unless it is repeated.
 const RehearsalLapse = 15 * time.Second

@@ -29,6 +29,13 @@ export class Described extends Error {
   }
 }
 
+/** The node tells a mistake in the code by the start of its text. So that names TypeError or ReferenceError only for those, and for their subclasses too. */
+function textOf(error: Error): string {
+  const mistake = [TypeError, ReferenceError].find((type) => error instanceof type)?.name;
+  const text = String(error).replace(/^Error: (?!TypeError|ReferenceError)/, "");
+  return mistake && error.name !== mistake ? `${mistake}: ${text}` : text;
+}
+
 /** Takes whatever the app has thrown. */
 export function describe(thrown: unknown): { text: string; stack: string; place: string } {
   let text = "a value that cannot be printed";
@@ -38,7 +45,7 @@ export function describe(thrown: unknown): { text: string; stack: string; place:
       return { text: thrown.message, stack, place: thrown.place };
     }
     stack = inspect(thrown).toWellFormed(); // Unlike an error's own stack, this has its cause too.
-    text = thrown instanceof Error ? String(thrown).replace(/^Error: /, "") : typeof thrown === "string" ? thrown : stack;
+    text = thrown instanceof Error ? textOf(thrown) : typeof thrown === "string" ? thrown : stack;
   } catch {
     // Its getters are the app's code too.
   }

@@ -38,6 +38,10 @@ class DurableContext extends RunContext implements Run {
   /** Settles after the last call so far. */
   #last: Promise<unknown> = Promise.resolve();
   #underWay: Try | undefined;
+  /** Count the calls that have not ended, the sleeps and waits among them, and the races that such calls are in. */
+  #pending = 0;
+  #waits = 0;
+  #races = 0;
 
   private constructor(occasion: Occasion, id: string) {
     super(occasion);
@@ -51,6 +55,34 @@ class DurableContext extends RunContext implements Run {
     await enclosing.run(run, f, run);
     for (let awaited; awaited !== run.#last; await ownTurn(null)) {
       await (awaited = run.#last);
+    }
+  }
+
+  /** Has `Promise.race` and `Promise.any` tell the run whose code calls them. */
+  static watchRaces(): void {
+    for (const name of ["race", "any"] as const) {
+      const plain = Reflect.get(Promise, name) as (entrants: unknown) => Promise<unknown>;
+      Reflect.set(Promise, name, function (this: PromiseConstructor, entrants: unknown) {
+        const [race, run] = [plain.call(this, entrants), enclosing.getStore()];
+        return run instanceof DurableContext && run.#pending > 1 ? run.#watch(race) : race;
+      });
+    }
+  }
+
+  #watch(race: Promise<unknown>): Promise<unknown> {
+    this.#races++;
+    this.#refuseRacingWait();
+    return race.finally(() => this.#races--);
+  }
+
+  /** Calls take turns, so the first would win a race, however long it waits. No `catch` can take the refusal for an outcome. */
+  #refuseRacingWait(): void {
+    if (this.#races > 0 && this.#waits > 0) {
+      this.#event.fail(
+        new TypeError(
+          "a run's calls take turns, so a sleep or a wait cannot race another: give waitFor a timeout, or put the choice into one signal's payload",
+        ),
+      );
     }
   }
 
@@ -77,9 +109,19 @@ class DurableContext extends RunContext implements Run {
     if (this.#inside) {
       return Promise.reject(new Error(`a run makes one call at a time, so a ${this.#inside} cannot contain a step, a transaction or a wait`));
     }
-    const result = this.#last.then(call);
+    this.#pending++;
+    const result = this.#last.then(call).finally(() => this.#pending--);
     this.#last = result.catch(() => undefined);
     return result.then((value) => value); // A failure that the app ignores must not pass for handled.
+  }
+
+  #waitInTurn<T>(wait: () => Promise<T>): Promise<T> {
+    if (this.#inside) {
+      return this.#inTurn(wait);
+    }
+    this.#waits++;
+    this.#refuseRacingWait();
+    return this.#inTurn(() => wait().finally(() => this.#waits--));
   }
 
   async #within<T>(of: Try["of"], f: () => T | Promise<T>): Promise<Buffer> {
@@ -120,14 +162,14 @@ class DurableContext extends RunContext implements Run {
   }
 
   sleep(name: string, ms: number): Promise<void> {
-    return this.#inTurn(async () => {
+    return this.#waitInTurn(async () => {
       const millis = millisOf("a sleep", ms);
       await this.#call((frame) => frame.text("sleep").text(name).int(millis));
     });
   }
 
   waitFor<T>(event: string, { timeout }: { readonly timeout?: number } = {}): Promise<T> {
-    return this.#inTurn(async () => {
+    return this.#waitInTurn(async () => {
       const millis = timeout === undefined ? 0 : Math.max(millisOf("a timeout", timeout), 1);
       return deserialize(await this.#call((frame) => frame.text("wait-for").text(event).int(millis))) as T;
     });
@@ -140,6 +182,11 @@ class DurableContext extends RunContext implements Run {
     if (this.#inside === "transaction") {
       throw new Error("a transaction may run more than once, so it cannot write to its run's output");
     }
+    if (!this.#inside && this.#underWay?.of === "step") {
+      throw new TypeError(
+        "a replay would drop or repeat a chunk that is written beside a step: write it inside the step, or between the run's calls",
+      );
+    }
     const write = () => this.#call((frame) => frame.text("write").text(chunk));
     if (this.#inside) {
       this.abortSignal.throwIfAborted();
@@ -150,7 +197,13 @@ class DurableContext extends RunContext implements Run {
   }
 }
 
+let watchesRaces = false;
+
 export async function runDurably(occasion: Occasion, frame: Reader): Promise<void> {
+  if (!watchesRaces) {
+    watchesRaces = true;
+    DurableContext.watchRaces();
+  }
   takeInterrupts();
   await ownTurn(null);
   const [name, id, input] = [frame.text(), frame.text(), deserialize(frame.bytes())];

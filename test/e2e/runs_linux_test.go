@@ -7,7 +7,9 @@ import (
 	"io"
 	"net/http"
 	"net/http/httptest"
+	"regexp"
 	"slices"
+	"strconv"
 	"strings"
 	"sync"
 	"testing"
@@ -127,7 +129,7 @@ func TestAgentsInAStockLoop(t *testing.T) {
 		do("POST", i, "/approve")
 		// A kill can come before chunk 3 is saved.
 		early := strings.NewReplacer("id: 4", "id: 3", "id: 5", "id: 4", "id: 6", "id: 5", "id: 7", "id: 6", "id: 8", "id: 7").Replace(output)
-		if got := do("GET", i, "/output").Body; !strings.HasPrefix(got, output) && !strings.HasPrefix(got, early) {
+		if got := numberedFromOne(do("GET", i, "/output").Body); !strings.HasPrefix(got, output) && !strings.HasPrefix(got, early) {
 			t.Errorf("agent %d wrote %q", i, got)
 		}
 		if state, notes := do("GET", i, "/state").Body, do("GET", i, "/notes").Body; state != "done" || notes != "a0 b0 a1 b1 end" {
@@ -139,4 +141,18 @@ func TestAgentsInAStockLoop(t *testing.T) {
 			t.Errorf("turn %d has had the calls %q", turn, model.keysOf(turn))
 		}
 	}
+}
+
+var eventID = regexp.MustCompile(`(?m)^id: \d+$`)
+
+// numberedFromOne lowers all the ids of a stream alike.
+func numberedFromOne(events string) string {
+	var first int64
+	return eventID.ReplaceAllStringFunc(events, func(line string) string {
+		id, _ := strconv.ParseInt(strings.TrimPrefix(line, "id: "), 10, 64) // The pattern has only digits.
+		if first == 0 {
+			first = id
+		}
+		return fmt.Sprint("id: ", id-first+1)
+	})
 }

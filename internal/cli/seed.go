@@ -17,6 +17,7 @@ import (
 	"sluice.dev/sluice/internal/controller/seeds"
 	"sluice.dev/sluice/internal/protocol/cellops"
 	"sluice.dev/sluice/internal/protocol/fleet"
+	"sluice.dev/sluice/internal/protocol/migration"
 )
 
 const (
@@ -80,6 +81,9 @@ func readScrubScript(cmd *cobra.Command, path string) (string, error) {
 		return "", badInput("--scrub %s is not text: save it as UTF-8", path)
 	case strings.TrimSpace(script) == "":
 		return "", badInput("--scrub %s is empty. If previews may see these cells as they are, give it the statement SELECT 1", path)
+	}
+	if err := migration.CheckRunsWhole(script); err != nil {
+		return "", badInput("--scrub %s would leave data as it is: %v", path, err)
 	}
 	return script, nil
 }

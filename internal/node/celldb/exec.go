@@ -14,11 +14,11 @@ import (
 func (s *Session) Exec(ctx context.Context, statement string) (rows int64, err error) {
 	before := s.RowsChanged()
 	broken := s.RunApp(func(*sql.Tx) {
-		err = s.asOperator(ctx, statement, func(statement *sqlite3.Stmt) error {
-			if statement.ReadOnly() {
+		err = s.asOperator(ctx, statement, func(compiled *sqlite3.Stmt) error {
+			if compiled.ReadOnly() {
 				return errors.New("the statement writes nothing: use cell query")
 			}
-			return statement.Exec()
+			return s.conn.execOrConvert(compiled, statement)
 		})
 		rows = s.RowsChanged() - before
 	})

@@ -98,3 +98,14 @@ func TestARefusedImportNamesTheTableAndTheCure(t *testing.T) {
 		}
 	}
 }
+
+func TestAnImportRunsNoMigrationThatDoesNotSayWhereItEnds(t *testing.T) {
+	p, migrations := newPool(t), append(notesOnly[:1:1], `DELETE FROM notes WHERE old`)
+	for script, refused := range map[string]bool{notesAndRows: true, notesAndRows + `PRAGMA user_version = 2`: false, `PRAGMA application_id = 1`: false} {
+		file := memory(ordinaryFile(t, script))
+		_, err := p.Import(t.Context(), &file, int64(len(file)), ImportRules{Migrations: migrations, Unended: []int{2}, Force: true})
+		if refused != (err != nil) || refused && !strings.Contains(err.Error(), "migration 2 drops") {
+			t.Errorf("%s: %v", script, err)
+		}
+	}
+}

@@ -9,6 +9,8 @@ import (
 	"io"
 
 	"github.com/ncruces/go-sqlite3"
+
+	"sluice.dev/sluice/internal/protocol/migration"
 )
 
 // ErrScrub means that a seed's script has failed.
@@ -33,6 +35,9 @@ func (p *Pool) ExportScrubbed(ctx context.Context, file Spool, size int64, migra
 
 // scrub runs a script under the rules for an app's SQL.
 func (s *Session) scrub(ctx context.Context, script string) (err error) {
+	if err := migration.CheckRunsWhole(script); err != nil {
+		return fmt.Errorf("%w: %w", ErrScrub, err)
+	}
 	broken := s.RunApp(func(tx *sql.Tx) { _, err = tx.ExecContext(ctx, script) })
 	if err = cmp.Or(err, broken); err != nil {
 		return fmt.Errorf("%w: %w", ErrScrub, err)

@@ -47,7 +47,8 @@ func TestASeedHasNothingThatItsScriptHasRemoved(t *testing.T) {
 	if got := planted.run(p, `SELECT count(*) FROM outside('hello')`); !strings.Contains(got, "20") {
 		t.Errorf("a search of the seed finds %s", got)
 	}
-	for _, script := range []string{`UPDATE people SET mail = id; DELETE FROM nowhere`, `ATTACH 'other' AS other`, `COMMIT`, `UPDATE OR IGNORE people SET mail = ?`} {
+	for _, script := range []string{`UPDATE people SET mail = id; DELETE FROM nowhere`, `ATTACH 'other' AS other`, `COMMIT`, `UPDATE OR IGNORE people SET mail = ?`,
+		`-- Nothing.`, "-- Tokens.\rDELETE FROM sessions;", `SELECT 1; /* Tokens. DELETE FROM sessions;`} {
 		if _, err := seed(script); !errors.Is(err, ErrScrub) {
 			t.Errorf("%s: %v", script, err)
 		}

@@ -199,3 +199,46 @@ func TestTheConversionsThatARefusalPrintsMakeOldTimesSort(t *testing.T) {
 		}
 	})
 }
+
+// Each table reacts to an update in its own way. No conversion that Sluice prints may change anything but the form of the times.
+func TestNoPrintedConversionHarmsARow(t *testing.T) {
+	const notes = `CREATE TABLE notes (id INTEGER PRIMARY KEY, at DATETIME, updated DATETIME); CREATE TABLE audit (line);`
+	const values = `SELECT id, unixepoch(at), unixepoch(updated), (SELECT count(*) FROM audit) FROM notes`
+	p := newPool(t)
+	for name, reaction := range map[string]string{
+		"touch":  `CREATE TRIGGER r AFTER UPDATE ON notes BEGIN UPDATE notes SET updated = '2030-01-01T00:00:00Z' WHERE id = new.id; END`,
+		"audit":  `CREATE TRIGGER r AFTER UPDATE OF at ON notes BEGIN INSERT INTO audit VALUES (old.at); END`,
+		"frozen": `CREATE TRIGGER r BEFORE UPDATE ON notes BEGIN SELECT RAISE(IGNORE); END`,
+		"search": `CREATE VIRTUAL TABLE f USING fts5(at, content=notes, content_rowid=id); CREATE TRIGGER i AFTER INSERT ON notes BEGIN INSERT INTO f (rowid, at) VALUES (new.id, new.at); END;
+			CREATE TRIGGER r AFTER UPDATE ON notes BEGIN INSERT INTO f (f, rowid, at) VALUES ('delete', old.id, old.at); INSERT INTO f (rowid, at) VALUES (new.id, new.at); END`,
+	} {
+		for _, byOperator := range []bool{false, true} {
+			c := cell{migrations: []string{notes + reaction}}
+			c.run(p, `INSERT INTO notes VALUES (1, '2026-03-01T12:00:00+02:00', '2026-03-02T12:00:00Z')`)
+			before, printed := c.run(p, values), testkit.Must(p.TimeConversions(t.Context(), c.migrations))
+			if byOperator {
+				testkit.Must(0, c.transact(p, func(s *Session) error {
+					_, err := s.Exec(t.Context(), `UPDATE "notes" SET "at" = sluice_time("at"), "updated" = sluice_time("updated")`)
+					return err
+				}))
+			} else {
+				c.migrations = append(c.migrations, `PRAGMA sluice_times = fixed;`+printed)
+			}
+			if got := c.run(p, values, `SELECT length(at) AS n FROM notes`); got != before+" | [n][30]" {
+				t.Errorf("%s: the rows were %s, and are %s", name, before, got)
+			}
+			if got := c.run(p, `INSERT INTO f (f, rank) VALUES ('integrity-check', 1)`); name == "search" && !strings.HasPrefix(got, "id ") {
+				t.Errorf("the index: %s", got)
+			}
+			if c.run(p, `UPDATE notes SET at = at`); (name == "touch" || name == "audit") && c.run(p, values) == before {
+				t.Errorf("%s: the trigger no longer fires", name)
+			}
+		}
+	}
+	c := cell{migrations: []string{`CREATE TABLE seen (at DATETIME UNIQUE ON CONFLICT REPLACE)`}}
+	c.run(p, `INSERT INTO seen VALUES ('2026-03-01T12:00:00+02:00'), ('2026-03-01T10:00:00Z')`)
+	c.migrations = append(c.migrations, testkit.Must(p.TimeConversions(t.Context(), c.migrations)))
+	if got := c.run(p, `SELECT count(*) FROM seen`); !strings.Contains(got, "UNIQUE constraint failed") {
+		t.Errorf("two forms of one time: %s", got)
+	}
+}

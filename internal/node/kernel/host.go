@@ -59,9 +59,7 @@ func (h Host) Caller() string   { return h.Call.Caller }
 func (h Host) Rehearsing() bool { return h.Call.Rehearsing() || h.Cause().Rehearsed }
 
 func (h Host) SQL() *sql.Tx {
-	if h.Call.Tx != nil && h.Call.appReturned.Load() {
-		h.Call.noteLateUse()
-	}
+	_ = h.Call.checkNotLate() // The transaction gives an error of its own.
 	return h.Call.Tx
 }
 
@@ -71,6 +69,11 @@ func (h Host) Fetching() bool { return h.Call.View.reading.Load() }
 
 // Do goes to the hooks of the call's own kernel, so a call on a copy reaches nothing of the live node's.
 func (h Host) Do(ctx context.Context, e app.Effect) (app.Reply, error) {
+	if e.Op == app.Transact || e.Op == app.Progress { // A task's calls do not take turns with the handler's end.
+		if err := h.Call.checkNotLate(); err != nil {
+			return app.Reply{}, err
+		}
+	}
 	if err := h.Call.checkEffect(e); err != nil {
 		return app.Reply{}, err
 	}

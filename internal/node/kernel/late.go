@@ -17,6 +17,15 @@ func (k *Live) NoteFault(f app.Fault) {
 	k.Tell(f.Cell, evidence.Call{Work: evidence.Tasks, Route: "background", Ending: evidence.Failure, Line: f.Line})
 }
 
+// checkNotLate fails for a goroutine whose handler has returned.
+func (c *Call) checkNotLate() error {
+	if c.Tx == nil || !c.appReturned.Load() {
+		return nil
+	}
+	c.noteLateUse()
+	return ErrAppReturned
+}
+
 // noteLateUse is told that a goroutine has used the cell after its handler returned. It may ignore its error, so the node says that work was lost.
 func (c *Call) noteLateUse() {
 	const line = "work was lost: a goroutine used the cell after its handler had returned"

@@ -111,6 +111,9 @@ func (k *Live) describeMigrations(list migration.List) {
 		defer cancel()
 		list.Schemas, list.Flaws, list.Tried = k.Pool.Schemas(ctx, scripts), slices.Clone(list.Flaws), true
 		for i, flaw := range list.Flaws {
+			if flaw.Drops == "" {
+				continue
+			}
 			apart := append(slices.Clone(scripts[:flaw.Number-1]), flaw.Drops+scripts[flaw.Number-1])
 			list.Flaws[i].Needs = len(k.Pool.Schemas(ctx, apart)) < flaw.Number
 		}

@@ -18,6 +18,8 @@ import (
 type Program struct {
 	App     app.Manifest
 	Runtime app.Runtime
+	// Unended has those of the app's migrations that must not run on data from elsewhere.
+	Unended migration.Unended
 	// Vocabulary has the words that may be shown of what users have sent.
 	Vocabulary *vocabulary.Vocabulary
 	// Name is the node's.
@@ -56,7 +58,7 @@ func NewProgram(runtime app.Runtime, config launch.Config, calendar *clock.Calen
 	}
 	pool.Calendar = calendar
 	return &Program{
-		App: manifest, Runtime: runtime, Vocabulary: vocabulary.OfNode(config.Dir),
+		App: manifest, Runtime: runtime, Unended: list.Unended, Vocabulary: vocabulary.OfNode(config.Dir),
 		Name: config.Node.Name, Limits: limits, Confined: config.Confined, Pool: pool, Calendar: calendar,
 	}, list, nil
 }

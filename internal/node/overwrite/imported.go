@@ -18,7 +18,7 @@ import (
 
 // Imported checks and migrates an ordinary SQLite file where it is, and returns it as a cell's next content.
 func (w *Writer) Imported(ctx context.Context, k *kernel.Live, terms cellops.ImportTerms, file celldb.Spool, size int64) (Content, error) {
-	rules := celldb.ImportRules{Migrations: k.App.Migrations, Had: terms.Migrations, Schemas: terms.Schemas, Force: terms.Force}
+	rules := celldb.ImportRules{Migrations: k.App.Migrations, Unended: k.Unended, Had: terms.Migrations, Schemas: terms.Schemas, Force: terms.Force}
 	rules.Ahead = func(migrations int) (celldb.Shape, error) { return w.Shapes.ahead(ctx, terms, migrations) }
 	size, wake, err := cellfile.Import(ctx, k.Pool, file, size, rules)
 	if err != nil {

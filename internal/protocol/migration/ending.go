@@ -26,13 +26,24 @@ func (a action) doesMoreThanAdd() bool {
 	return true
 }
 
+// Unended has the numbers of some migrations that do not say where they end, in order. A fleet that has no data takes them.
+type Unended []int
+
+// Objection says why data must not come into such a fleet, if it has had only so many migrations. Otherwise it is empty.
+func (u Unended) Objection(had int) string {
+	return u.objection(func(number int) bool { return number > had })
+}
+
 // Unended says why a release must not be given cells that may have data: a migration that is new to them does not say where it ends. Otherwise it is empty.
 func (l Ledger) Unended(list List) string {
-	for _, number := range slices.Concat(list.Unended, list.Reversals) {
-		if l.lacks(list, number) {
-			return fmt.Sprintf("migration %d drops, renames, updates, deletes or replaces, so it must say where it ends: "+
-				"write the line `-- migrate:down` where SQL that undoes it begins, or as its last line if all is meant to run", number)
-		}
+	return list.Unended.objection(func(number int) bool { return l.lacks(list, number) })
+}
+
+func (u Unended) objection(isNew func(number int) bool) string {
+	i := slices.IndexFunc(u, isNew)
+	if i < 0 {
+		return ""
 	}
-	return ""
+	return fmt.Sprintf("migration %d drops, renames, updates, deletes or replaces, so it must say where it ends: "+
+		"write the line `-- migrate:down` where SQL that undoes it begins, or as its last line if all is meant to run", u[i])
 }

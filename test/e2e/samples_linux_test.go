@@ -178,7 +178,7 @@ func TestTheSamplesOfAProgramOfTheLastReleaseAreComparedAndPassNothingUnseen(t *
 	p.pin("ada", "hello")
 	p.wantHeld("wipes", "DELETE /notes/{id} rows.notes.removed length")
 	p.Run("deploy", fleet, p.program("v2"), "--wait")
-	p.wantHeld("wipes", "DELETE /notes/{id} - unfinished", "untested")
+	p.wantHeld("wipes", "DELETE /notes/{id} rows.notes.removed length") // The samples that the older program stored are used.
 }
 
 func TestADamagedIndexCostsOnlyItsSamplesAndADeletedFleetLeavesNone(t *testing.T) {

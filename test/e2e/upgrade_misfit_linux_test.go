@@ -7,6 +7,7 @@ import (
 	"testing"
 	"time"
 
+	version "sluice.dev/sluice/internal/base/build"
 	"sluice.dev/sluice/internal/bench/rig"
 	"sluice.dev/sluice/internal/bench/testcluster"
 	"sluice.dev/sluice/internal/protocol/cluster"
@@ -86,4 +87,29 @@ func TestAnAppOfTheLastReleaseServesOnASlowStore(t *testing.T) {
 	for range 10 {
 		wantAnswer(t, s.Cluster, post("/a/notes", "x", nil), http.StatusCreated, "")
 	}
+}
+
+func TestAnUpgradeDoesNotBeginWhileARetiredProgramHasCells(t *testing.T) {
+	t.Parallel()
+	retired, released, ours := buildOfVersion(t, version.Retired), buildOfVersion(t, lastRelease), thisBuild(t)
+	s := testcluster.NewSite(t, testcluster.SiteOptions{Sluice: released.sluice})
+	s.Rig.Sluice = released.sluice
+	for _, role := range []string{"store", "controller", "gateway", "supervisor"} {
+		s.Add(role, role+"-1")
+	}
+	s.Must(s.Init())
+	s.Join(s.Machines...)
+	s.Apply("name: notes\nnodes: 1\nrollout: {watch: 0s}\n")
+	s.Run("deploy", fleet, retired.notes, "--wait")
+	for _, role := range []string{"supervisor", "controller", "gateway"} {
+		if code, said := s.Add(role, role+"-2").Try(ours.sluice); code != 1 || !strings.Contains(said, "the app of notes") {
+			t.Errorf("a %s has exit code %d:\n%s", role, code, said)
+		}
+	}
+	wantAnswer(t, s.Cluster, post("/a/notes", "x", nil), http.StatusCreated, "")
+
+	s.Run("deploy", fleet, released.notes, "--wait")
+	host := s.Of("supervisor")[1]
+	host.Sluice = ours.sluice
+	s.Join(host)
 }

@@ -13,6 +13,7 @@ import (
 	version "sluice.dev/sluice/internal/base/build"
 	"sluice.dev/sluice/internal/bench/rig"
 	"sluice.dev/sluice/internal/bench/testcluster"
+	"sluice.dev/sluice/internal/protocol/cluster"
 	"sluice.dev/sluice/internal/testkit"
 )
 
@@ -81,7 +82,7 @@ func TestAProgramOfProtocol6NeverHasACell(t *testing.T) {
 	wantAnswer(t, c, keyed, http.StatusCreated, "")
 	c.Run("cell", "delete", fleet, "a", "--purge", "--yes")
 
-	wantRefusal(t, c, "protocol 5-6", "deploy", fleet, retired.notes, "--force", "--wait")
+	wantRefusal(t, c, "protocol 4-6", "deploy", fleet, retired.notes, "--force", "--wait")
 	if a := c.Do(keyed); a.Status == http.StatusCreated || a.Header.Get("Sluice-Release") == "2" {
 		t.Errorf("the repeat got %+v", a)
 	}
@@ -100,6 +101,9 @@ func TestNoEarlierControllerLeadsAfterANewOne(t *testing.T) {
 	s.Join(s.Machines...)
 	s.ServeNotes(1)
 	current, retired := s.Of("controller")[0], s.Add("controller", "retired")
+	config := testkit.Must(cluster.ReadConfig(s.ClusterFile()))
+	config.PreviewDomain = "" // A role of 0.5.0 would refuse that key first.
+	s.Must(cluster.WriteFile(s.ClusterFile(), config))
 	if code, said := retired.Try(buildOfVersion(t, "0.5.0").sluice); code != 1 || !strings.Contains(said, "protocol") {
 		t.Errorf("a controller of protocol 6 has exit code %d:\n%s", code, said)
 	}

@@ -224,6 +224,9 @@ func (p *process) announce(prefix string) error {
 		checks, ctx := errgroup.WithContext(p.ctx)
 		checks.Go(func() error { return bucket.Probe(ctx, p.store.Bucket) })
 		checks.Go(func() error { return p.cluster.CheckCompatible(ctx, p.store, p.self) })
+		if prefix != cluster.StoresPrefix { // The store serves any version, and its refusal would stop the cluster.
+			checks.Go(func() error { return p.checkNoneRetired(ctx) })
+		}
 		var earlier record.Record[cluster.Member]
 		checks.Go(func() (err error) {
 			earlier, err = p.cluster.CheckName(ctx, p.store, prefix, p.self)

@@ -314,7 +314,6 @@ func (h *hostTable) describe(m *machine, now time.Duration) observe.Host {
 		Name: m.Name, Addr: m.Addr, Zone: m.Zone, Busy: m.pulses.busy, Late: now-m.heard >= timing.HostWait+timing.SlowAnswer,
 		Arrived: m.arrived, Drained: h.drained(m), Slow: h.judge.Of(m.Name), Nodes: m.nodes, Trusted: m.trusted, MaxNodes: m.state.MaxNodes,
 		MemoryBytes: m.state.MemoryBytes, MemoryFree: m.state.MemoryFree, DiskFree: m.state.DiskFree, CannotConfine: m.state.CannotConfine, Cores: m.state.Cores,
-		DropsStrictReads: !m.state.StrictReads,
 	}
 	if !m.reachable(now) {
 		seen.Silent = now - m.heard + 1

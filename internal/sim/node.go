@@ -66,7 +66,7 @@ func (s *simulation) runNode(n *node, prefix, program string) {
 	}
 	e, err := owner.Start(n.Context(), owner.Config{
 		Node: n.Node, Store: record.Store{Bucket: bucket.Within(s.bucketFor(n.Process), prefix), Clock: n.Process},
-		Disk: s.disk(n.Host).Dir(n.Name), Log: s.log.With("node", n.Name), Tuning: s.tuning, Calendar: s.nodeCalendar(n), Confined: n.confined, DialRelay: s.relayDialer(n),
+		Disk: s.disk(n.Host).Dir(n.Name), Log: s.log.With("node", n.Name), Tuning: s.tuning, Calendar: s.nodeCalendar(n), Confined: n.confined, StrictReads: s.strictReads, DialRelay: s.relayDialer(n),
 		Dial: func(to lease.Node) owner.Peer {
 			if n.confined {
 				s.oracle.violate("promise 5: the confined %s dials %s", n.Name, to.Name)

@@ -59,6 +59,16 @@ var scenarios = []seeded{
 	{"Large", 15, withLargeCommits},
 	{"Unguarded", 10, unguarded(onLanes(runReckless, []string{"r0", "r1", "h0"}, chooseRecklessly, tidyRecklessly))},
 	{"Relayed", 10, onLanes(runControlled, []string{"h0", "h1", "h2"}, tidyRecklessly)},
+	{"StrictEngines", 20, strictly(onLanes(runReckless, []string{"r0", "r1", "h0"}, chooseRecklessly, tidyRecklessly))},
+	{"StrictFleets", 10, strictly(runControlled)},
+}
+
+// strictly is a seeded run with strict reads, as a fleet has by default.
+func strictly(run func(*simulation) error) func(*simulation) error {
+	return func(s *simulation) error {
+		s.strictReads = true
+		return run(s)
+	}
 }
 
 func TestSeeds(t *testing.T) {

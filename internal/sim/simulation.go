@@ -42,6 +42,8 @@ type simulation struct {
 	bulk bool
 	// unguarded has the store pass for one that cannot tell when it has been put back, as S3 cannot.
 	unguarded bool
+	// strictReads has every node read strictly, whatever its release says. Otherwise all read on their leases, which asks more of a fence.
+	strictReads bool
 
 	clocks
 

@@ -66,7 +66,6 @@ const (
 	ShortOfMemory
 	ShortOfDisk
 	IsDrained
-	NoStrictReads
 	NoMemoryForCells
 	NoDiskForCells
 )
@@ -82,7 +81,6 @@ func (o Objection) String() string {
 		ShortOfMemory:    "is short of memory",
 		ShortOfDisk:      "is short of disk",
 		IsDrained:        "is drained",
-		NoStrictReads:    "has a supervisor of Sluice 0.5.0, which cannot honour strictReads",
 		NoMemoryForCells: "has too little memory for the cells",
 		NoDiskForCells:   "has too little disk for the cells",
 	}[o]

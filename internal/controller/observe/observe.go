@@ -271,8 +271,6 @@ type Host struct {
 	MemoryBytes, MemoryFree, DiskFree int64
 	CannotConfine                     string
 	Cores                             int
-	// DropsStrictReads says that its nodes would not get that setting.
-	DropsStrictReads bool
 	// Busy is the share of its processor time that has lately been in use, or zero if that is not known.
 	Busy      float64
 	Allowance Allowance

@@ -33,7 +33,9 @@ type Config struct {
 	DialRelay func(addr string) lane.Relay
 	// Confined says that the node cannot call another.
 	Confined bool
-	Log      *slog.Logger
+	// StrictReads is the release's.
+	StrictReads bool
+	Log         *slog.Logger
 	// Calendar stamps commits, and says when history expires. The leader's orders set it. Nil stands for clock.Local.
 	Calendar *clock.Calendar
 	Tuning
@@ -98,6 +100,9 @@ func Start(ctx context.Context, c Config) (*Engine, error) {
 	l.governor = governor.New(l.clock, governor.Limits{StoreTrip: (l.clock.Now() - started) / 2, SendRate: c.SendRate, SendCores: c.SendCores, UpkeepPace: c.UpkeepPace, Strained: journal.Strained})
 	l.relays = nodelog.NewRelays(l.ctx, c.Store, c.DialRelay)
 	journal.Ride(l.relays)
+	if c.StrictReads {
+		journal.BeStrict()
+	}
 	l.damage = newDamageWatch(l, table, journal)
 	l.number = newNumber(c.Node.Release, journal)
 	l.departures = &departures{life: l, byNode: map[string]*departed{}}

@@ -33,13 +33,10 @@ func StartNode(ctx context.Context, c launch.Config, b bucket.Bucket, mux *http.
 	e, err := Start(ctx, Config{
 		Node: c.Node, Store: record.Store{Bucket: b, Clock: clock.System()}, Disk: shelf.Dir(c.Dir),
 		Dial: func(n lease.Node) Peer { return remotePeer{client, n.Addr} },
-		Log:  slog.Default(), Tuning: tuning, Confined: c.Confined, DialRelay: dialRelay,
+		Log:  slog.Default(), Tuning: tuning, Confined: c.Confined, StrictReads: c.StrictReads, DialRelay: dialRelay,
 	})
 	if err != nil {
 		return nil, err
-	}
-	if c.StrictReads {
-		e.books.journal.BeStrict()
 	}
 	mountPeer(mux, e)
 	return e, nil

@@ -111,7 +111,7 @@ type Storage struct {
 	FallenBehind bool `json:"fallenBehind,omitempty"`
 	// Store is what the node's own calls show of the store. It is left out while they show no trouble.
 	Store bucket.Health `json:"store,omitzero"`
-	// StrictReads says that it answers no read on its lease.
+	// StrictReads says that it answers no read on its lease. A leader of protocol 7 gives a strict release no cell without it.
 	StrictReads bool `json:"strictReads,omitempty"`
 	// MayBeFenced says that its read lease has lapsed, so that others may hold its Ranges.
 	MayBeFenced bool `json:"mayBeFenced,omitempty"`

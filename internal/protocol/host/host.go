@@ -115,7 +115,7 @@ type State struct {
 	Leaving bool `json:"leaving,omitempty"`
 	// Copies is nil if the host keeps no warm copies, and does not know KeepCopies.
 	Copies *CopySpace `json:"copies,omitempty"`
-	// StrictReads says that the host passes that setting on to its nodes. One of protocol 6 drops it.
+	// StrictReads is always set. A leader of protocol 7 starts no strict node without it.
 	StrictReads bool `json:"strictReads,omitempty"`
 	// CallsRoll is always set. A leader of protocol 6 takes no roll call without it.
 	CallsRoll bool `json:"callsRoll,omitempty"`

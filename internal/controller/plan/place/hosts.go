@@ -103,8 +103,6 @@ func objectionOf(f *diagnose.Fleet, h *host, need Need) diagnose.Objection {
 	switch objection := h.Objection(f.Confined); {
 	case objection != diagnose.NoObjection:
 		return objection
-	case h.DropsStrictReads && f.IsStrict(cmp.Or(need.Release, f.Newest.Number)):
-		return diagnose.NoStrictReads
 	case h.Drained:
 		return diagnose.IsDrained
 	case need.succeeds():

@@ -97,8 +97,6 @@ func dismissal(f *diagnose.Fleet, n *node, needless, shortOfRoom bool) (why stri
 	switch {
 	case n.State == diagnose.Lost:
 		return n.Symptom.Why, n.Symptom.Cause
-	case f.ReadsLaxly(n) && f.Record.Progress.Reached(n.Release): // Until then it brings its release a verdict.
-		why = "it cannot honour strictReads"
 	case n.AwaitsTasks() && shortOfRoom && n.On.Objection(f.Confined) != diagnose.NoObjection:
 		why = "its host has no room for another node, so its tasks cannot finish"
 	case needless && n.Report == nil && !n.SilentWithTasks() && f.Since(n.Born) >= timing.Suspect: // It cannot be told to retire.

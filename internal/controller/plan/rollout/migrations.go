@@ -35,14 +35,6 @@ func Admit(f *diagnose.Fleet, next fleet.Progress) (fleet.Progress, Admission) {
 		return next, a
 	}
 	next.HadRuns = next.HadRuns || n.Report.Schema.Runs
-	if lax := laxReader(f); lax != nil {
-		a.withheld = *lax
-		return judgeSettings(f, next, lax.String()), a
-	}
-	if unable := cannotRoute(f, n); unable != nil {
-		a.withheld = *unable
-		return judgeSettings(f, next, unable.String()), a
-	}
 	a.list = n.Report.Migrations.List
 	a.unsaved = !f.Record.Progress.Migrations.Covers(a.list)
 	rejected := next.Verdict(f.Newest.Number) != ""

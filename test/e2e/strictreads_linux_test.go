@@ -11,7 +11,7 @@ import (
 	"sluice.dev/sluice/internal/bench/testcluster"
 )
 
-func TestStrictReadsWaitForTheStoreAndNeedANewProgram(t *testing.T) {
+func TestReadsWaitForTheStoreUnlessTheFleetTrustsItsLease(t *testing.T) {
 	t.Parallel()
 	const file = "name: notes\nrollout: {watch: 0s, compare: report}\nnodes: 4\n"
 	c := testcluster.Start(t, rig.Options{})
@@ -24,28 +24,30 @@ func TestStrictReadsWaitForTheStoreAndNeedANewProgram(t *testing.T) {
 			t.Fatalf("got %+v, want the note from release %s", a, release)
 		}
 	}
-
-	c.Apply(file + "strictReads: true\n")
-	testcluster.Await(c, func() (string, error) { return c.Run("status", fleet), nil }, func(s string) bool { return strings.Contains(s, "cannot honour strictReads") })
-	wantRead("1")
-
+	wantStrict := func(release string) {
+		t.Helper()
+		wantRead(release)
+		resume := testcluster.Pause(c.AwaitProcess(role("store")))
+		within, cancel := context.WithTimeout(c.Context(), time.Second) // The shortest lease is longer.
+		defer cancel()
+		status := statusOf(within, c, get("/a/notes"))
+		if resume(); status == http.StatusOK {
+			t.Errorf("release %s answered a read without the store", release)
+		}
+		wantRead(release)
+	}
+	wantStrict("1")
 	c.Run("deploy", fleet, thisBuild(t).notes, "--wait")
-	wantRead("3")
-	resume := testcluster.Pause(c.AwaitProcess(role("store")))
-	within, cancel := context.WithTimeout(c.Context(), time.Second) // The shortest lease is longer.
-	defer cancel()
-	status := statusOf(within, c, get("/a/notes"))
-	if resume(); status == http.StatusOK {
-		t.Error("a read was answered without the store")
-	}
-	wantRead("3")
-	killNodeOf(c, 3)
+	wantStrict("2")
+	killNodeOf(c, 2)
 	c.Await(fleet, rig.Status.Ready)
-	wantRead("3")
+	wantStrict("2")
 
-	if said := c.Run("rollback", fleet, "--to", "1", "--dry-run"); !strings.Contains(said, "strictReads") {
-		t.Errorf("a rollback does not say that it turns them off:\n%s", said)
+	c.Apply(file + "strictReads: false\n")
+	c.Await(fleet, func(s rig.Status) bool { return s.Ready() && s.Release == 3 })
+	if said := c.Run("rollback", fleet, "--to", "2", "--dry-run"); !strings.Contains(said, "strictReads") {
+		t.Errorf("a rollback does not say that it turns them on:\n%s", said)
 	}
-	c.Run("rollback", fleet, "--to", "1", "--wait")
-	wantRead("4")
+	c.Run("rollback", fleet, "--to", "2", "--wait")
+	wantStrict("4")
 }

@@ -32,7 +32,7 @@ func ParseFile(data []byte) (File, error) {
 	if err != nil {
 		return File{}, err
 	}
-	file := File{Spec: DefaultSpec(), Limits: DefaultLimits()}
+	file := File{Spec: DefaultSpec(), Limits: DefaultLimits(), StrictReads: true}
 	lines := keyLines{}
 	if err := lines.read(root, "", reflect.ValueOf(&file).Elem()); err != nil {
 		return File{}, err

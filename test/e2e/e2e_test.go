@@ -21,11 +21,11 @@ const (
 
 // loadedFleet starts the notes app on three hosts, under traffic in which half
 // of the requests write, and half of the writes are retried with a key.
-func loadedFleet(t *testing.T) (*testcluster.Cluster, *testcluster.Load) {
+func loadedFleet(t *testing.T, settings ...string) (*testcluster.Cluster, *testcluster.Load) {
 	t.Helper()
 	t.Parallel()
 	c := testcluster.Start(t, rig.Options{Hosts: 3, StoreLatency: 10 * time.Millisecond})
-	c.ServeNotes(nodes)
+	c.ServeNotes(nodes, settings...)
 	load := c.StartLoad(fleet, cells, traffic.Load{Rate: rate, Writes: 0.5, Keyed: 0.5, Seed: 1})
 	load.AwaitAnswers(rate / 2)
 	return c, load

@@ -24,7 +24,7 @@ func TestNodeKilledAndWiped(t *testing.T) {
 }
 
 func TestNodePausedPastItsLease(t *testing.T) {
-	c, load := loadedFleet(t)
+	c, load := loadedFleet(t, "strictReads: false")
 	ctx := c.Context()
 	before := load.Write(ctx, 0, 100)
 	c.Must(before.Err())

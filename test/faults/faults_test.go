@@ -66,9 +66,9 @@ func startLab(t *testing.T, o testcluster.LabOptions) *testcluster.Lab {
 	return testcluster.StartLab(t, o)
 }
 
-// settings is a fleet file: so many nodes, and the keys under rollout.
+// settings is a fleet file: so many nodes, and the keys under rollout. Its reads are on the lease, which asks the most of a fence.
 func settings(nodes int, rollout string) string {
-	return fmt.Sprintf("name: notes\nnodes: %d\nrollout: {%s}\n", nodes, rollout)
+	return fmt.Sprintf("name: notes\nstrictReads: false\nnodes: %d\nrollout: {%s}\n", nodes, rollout)
 }
 
 const (

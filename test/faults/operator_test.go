@@ -43,13 +43,13 @@ var operations = []operation{
 	}},
 	{"resize", func(r *run, random *rand.Rand) {
 		size := 2 + random.IntN(mostNodes-1)
-		r.apply(fleetFile(size, size, "{}"))
+		r.apply(r.fleetFile(size, size, "{}"))
 	}},
 	{"autoscaling by cells", func(r *run, random *rand.Rand) {
-		r.apply(fleetFile(2, mostNodes, fmt.Sprintf("{cells: %d, shrinkAfter: 5s}", *cells/(1+random.IntN(mostNodes)))))
+		r.apply(r.fleetFile(2, mostNodes, fmt.Sprintf("{cells: %d, shrinkAfter: 5s}", *cells/(1+random.IntN(mostNodes)))))
 	}},
 	// At so low an aim the fleet grows, and the ranges of hot cells keep splitting.
-	{"autoscaling by CPU", func(r *run, _ *rand.Rand) { r.apply(fleetFile(2, mostNodes, "{cpu: 2%, shrinkAfter: 5s}")) }},
+	{"autoscaling by CPU", func(r *run, _ *rand.Rand) { r.apply(r.fleetFile(2, mostNodes, "{cpu: 2%, shrinkAfter: 5s}")) }},
 	{"deploy to a preview", func(r *run, random *rand.Rand) {
 		r.try("preview", "create", notes, pick(random, previewNames), pick(random, r.good), previewTTL)
 	}},
@@ -71,14 +71,15 @@ const (
 	commandPatience = 10 * time.Second
 )
 
-func fleetFile(least, most int, autoscale string) string {
+func (r *run) fleetFile(least, most int, autoscale string) string {
 	return fmt.Sprintf(`name: notes
+strictReads: %t
 nodes: {min: %d, max: %d}
 autoscale: %s
 rollout: {watch: 500ms}
 previews: {idle: 1s}
 limits: {memory: 512MiB, cores: 1, handler: 10s}
-`, least, most, autoscale)
+`, r.strictReads, least, most, autoscale)
 }
 
 func upTo(random *rand.Rand, d time.Duration) time.Duration {

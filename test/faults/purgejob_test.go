@@ -200,7 +200,7 @@ func searchAsTheyEnd(t *testing.T, objects bucket.Bucket, ended <-chan []string)
 // A purge begins every two seconds, under traffic, in a fleet that uses lanes. The store is searched after each has ended.
 func TestPurgesUnderRandomFaults(t *testing.T) {
 	r := startRun(t, notesApp, "errors", "crash")
-	r.Apply(fleetFile(mostNodes, mostNodes, "{}"))
+	r.Apply(r.fleetFile(mostNodes, mostNodes, "{}"))
 	r.addClient(notes, *cells)
 	r.copyDisks()
 	secrets := map[string]string{}

@@ -35,6 +35,8 @@ type run struct {
 	t *testing.T
 	// good and bad are programs to deploy.
 	good, bad, badDigests []string
+	// strictReads is the fleet's. Without it, a stale read can show a fault in a fence.
+	strictReads bool
 	// scratch says that the scratch preview was last asked to exist.
 	scratch bool
 	// clients has one for each fleet or preview.
@@ -69,6 +71,14 @@ func (r *run) count(in table, name string) {
 // A seed fixes the operations and faults, their order and their lengths. Real processes do not replay exactly.
 func TestRandomFaults(t *testing.T) {
 	r := startRun(t, notesApp, sized([]string{"errors", "crash"}, []string{"errors", "crash", "hang", "unready", "migration"})...)
+	r.strikeNotes()
+}
+
+func TestRandomFaultsWithStrictReads(t *testing.T) {
+	r := newRun(t)
+	r.strictReads = true
+	r.buildReleases(notesApp, []string{"errors", "crash"})
+	r.start()
 	r.strikeNotes()
 }
 
@@ -127,8 +137,8 @@ func (r *run) start() {
 		t.Logf("no partitions and no full disks: %v", testcluster.NotIsolated)
 	}
 	// A fleet made with one node has few ranges, which split as it grows.
-	r.Apply(fleetFile(1, 1, "{}"))
-	r.Apply(fleetFile(3, 3, "{}"))
+	r.Apply(r.fleetFile(1, 1, "{}"))
+	r.Apply(r.fleetFile(3, 3, "{}"))
 	r.Run("deploy", notes, r.good[0], "--wait")
 }
 

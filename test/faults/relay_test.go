@@ -97,7 +97,7 @@ func TestADeletedFleetLeavesNothingInLanes(t *testing.T) {
 // TestRandomFaultsOnLanes keeps the fleet large enough for lanes, and aims at the relay's host the faults that could strike any.
 func TestRandomFaultsOnLanes(t *testing.T) {
 	r := startRun(t, notesApp, "errors", "crash")
-	r.Apply(fleetFile(mostNodes, mostNodes, "{}"))
+	r.Apply(r.fleetFile(mostNodes, mostNodes, "{}"))
 	r.addClients()
 	r.copyDisks()
 	stop := r.startTraffic()

@@ -138,9 +138,10 @@ func (c *Cluster) Apply(fleetFile string) {
 
 // ServeNotes makes the fleet "notes" of a fixed size and with no canary watch,
 // and returns once it serves v1 of the example app.
-func (c *Cluster) ServeNotes(nodes int) {
+// Each setting is one more line of its file.
+func (c *Cluster) ServeNotes(nodes int, settings ...string) {
 	c.t.Helper()
-	c.Apply(fmt.Sprintf("name: notes\nnodes: {min: %d, max: %[1]d}\nrollout: {watch: 0s}\n", nodes))
+	c.Apply(fmt.Sprintf("name: notes\nnodes: {min: %d, max: %[1]d}\nrollout: {watch: 0s}\n%s", nodes, strings.Join(settings, "\n")))
 	c.Run("deploy", "notes", Notes(c.t, "v1"), "--wait")
 }
 

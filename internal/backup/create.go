@@ -82,12 +82,12 @@ func (a Archive) Create(ctx context.Context, name string, layout admin.Layout, f
 	if err != nil && !errors.Is(err, ErrNone) && !errors.Is(err, ErrDamaged) {
 		return Created{}, err
 	}
-	if err := a.claim(ctx, owner{name, layout.ID}, layout.Created, last); err != nil {
+	if err := a.claim(ctx, owner{name, layout.Lineage()}, layout.Created, last); err != nil {
 		return Created{}, err
 	}
 	c := &creator{Archive: a, fleet: f, last: last, progress: progress}
 	c.Backup = Backup{
-		Format: format, Fleet: name, FleetID: layout.ID, Began: time.Now().Truncate(time.Millisecond), Since: layout.At,
+		Format: format, Fleet: name, FleetID: layout.Lineage(), Began: time.Now().Truncate(time.Millisecond), Since: layout.At,
 		Unread: map[string]string{}, Indexes: map[keyspace.Range]cellops.Sum{}, FixedTimes: layout.FixedTimes,
 	}
 	if !c.Began.After(last.Began) { // Whatever the clocks say, it is the newest.

@@ -69,3 +69,12 @@ func TestAFleetCannotAddToItsNamesakesBackups(t *testing.T) {
 		}
 	}
 }
+
+func TestAForkCannotUseTheOriginalsDestination(t *testing.T) {
+	a, fork := Archive{Folder(t.TempDir())}, layoutAt(2)
+	testkit.Must(0, createAs(t, a, "notes", "id", time.Time{}))
+	fork.ID, fork.Fork = "id", "fork"
+	if _, err := a.Create(t.Context(), "notes", fork, newFleet(2, 10), unseen); !strings.Contains(fmt.Sprint(err), "another fleet that had the name") {
+		t.Errorf("got %v", err)
+	}
+}

@@ -17,7 +17,7 @@ type Part struct {
 	entries []entry
 }
 
-// Part verifies and returns the wanted cells of a range. It fails if the backup could not read one of them.
+// Part verifies and returns the wanted cells of a range, and the fences of those that have moved. It fails if the backup could not read one of them.
 func (a Archive) Part(ctx context.Context, b Backup, span keyspace.Range, wanted func(cell string) bool) (Part, error) {
 	p, checked := Part{archive: a}, blobChecks{}
 	isWanted := func(cell string) bool { return span.Contains(keyspace.HashOf(cell)) && wanted(cell) }
@@ -40,7 +40,7 @@ func (a Archive) Part(ctx context.Context, b Backup, span keyspace.Range, wanted
 		if err != nil {
 			return p, err
 		}
-		for _, e := range slices.DeleteFunc(entries, func(e entry) bool { return e.isDeleted() || !isWanted(e.Cell) }) {
+		for _, e := range slices.DeleteFunc(entries, func(e entry) bool { return e.isDeleted() && e.Fence == "" || !isWanted(e.Cell) }) {
 			if err := checked.of(ctx, a, e); err != nil {
 				return p, err
 			}
@@ -54,7 +54,9 @@ func (a Archive) Part(ctx context.Context, b Backup, span keyspace.Range, wanted
 func (p Part) Cells() map[string]damage.Age {
 	ages := map[string]damage.Age{}
 	for _, e := range p.entries {
-		ages[e.Cell] = damage.Age{Second: e.Stamped, Commit: e.Commit}
+		if !e.isDeleted() {
+			ages[e.Cell] = damage.Age{Second: e.Stamped, Commit: e.Commit}
+		}
 	}
 	return ages
 }

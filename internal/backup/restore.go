@@ -177,7 +177,7 @@ func (a Archive) Restore(ctx context.Context, b Backup, layout admin.Layout, f T
 		if wider, _, found := keyspace.Lookup(held, span.First(), span.Depth()); found {
 			span = wider
 		}
-		if b.FleetID != layout.ID {
+		if b.FleetID != layout.Lineage() {
 			for i := range entries {
 				entries[i].Commit = 0
 			}

@@ -12,6 +12,7 @@ import (
 	"sluice.dev/sluice/internal/controller/admin"
 	"sluice.dev/sluice/internal/protocol/cellmove"
 	"sluice.dev/sluice/internal/protocol/cluster"
+	"sluice.dev/sluice/internal/protocol/fleet"
 )
 
 // cellMove is one run of `cell move`.
@@ -75,7 +76,7 @@ func moveEnd(ctx context.Context, client *admin.Client, cell admin.CellRef) (adm
 	if len(described.Domains) > 0 {
 		url = "https://" + described.Domains[0]
 	}
-	return admin.MoveEnd{Client: client, Cell: cell, URL: url}, err
+	return admin.MoveEnd{Client: client, Cell: cell, URL: url, Fork: described.Fork}, err
 }
 
 func (m *cellMove) plan(ctx context.Context, s session, from admin.MoveEnd) (none cellmove.Move, _ error) {
@@ -90,7 +91,7 @@ func (m *cellMove) plan(ctx context.Context, s session, from admin.MoveEnd) (non
 	to, err := moveEnd(ctx, client, admin.CellRef{Ref: admin.Ref{Fleet: cmp.Or(m.toFleet, from.Cell.Fleet)}, Target: from.Cell.Target})
 	if err != nil {
 		return none, fmt.Errorf("the new place: %w", err)
-	} else if to.Cell.ID == from.Cell.ID {
+	} else if to.Place().ID == from.Place().ID {
 		return none, badInput("the cell is in that fleet already")
 	}
 	return cellmove.Move{
@@ -111,11 +112,42 @@ func checkMove(ctx context.Context, from, to admin.MoveEnd) error {
 	} else if ours != theirs {
 		return fmt.Errorf("the fleets run different programs, %.12s and %.12s: deploy the same one to both", ours, theirs)
 	}
+	here, err := admin.Describe.Call(ctx, from.Client, from.Cell.Ref)
+	if err != nil {
+		return err
+	}
+	there, err := admin.Describe.Call(ctx, to.Client, to.Cell.Ref)
+	return cmp.Or(err, checkFeeds(here.Feed, there.Feed))
+}
+
+// checkFeeds refuses fleets that share a consumer. Each numbers a cell's entries by itself, so the old fleet's `delete` would hide the new one's entries.
+func checkFeeds(from, to fleet.Feed) error {
+	if from.URL != "" && from.URL == to.URL {
+		return errors.New("the fleets have the same feed.url, whose consumer would take the cell for deleted: give each fleet a URL of its own, and keep its cells' positions apart")
+	}
 	return nil
+}
+
+// withTerms adds to a copy what the new place must know of the two fleets.
+func withTerms(ctx context.Context, from, to admin.MoveEnd, copied cellmove.Copy) (cellmove.Copy, error) {
+	ours, err := admin.GetMoveTerms.Call(ctx, from.Client, from.Cell)
+	if err != nil {
+		return copied, err
+	}
+	theirs, err := admin.GetMoveTerms.Call(ctx, to.Client, to.Cell)
+	copied.Limit = ours.CellBytes
+	for copied.Migrations < min(len(ours.Migrations), len(theirs.Migrations)) && ours.Migrations[copied.Migrations].Agrees(theirs.Migrations[copied.Migrations]) {
+		copied.Migrations++
+	}
+	return copied, err
 }
 
 // carry goes through a file without a name, so that an upload can be repeated and a crash leaves nothing behind.
 func carry(ctx context.Context, from, to admin.MoveEnd, copied cellmove.Copy) error {
+	copied, err := withTerms(ctx, from, to, copied)
+	if err != nil {
+		return err
+	}
 	file, err := os.CreateTemp("", "sluice-move-*")
 	if err != nil {
 		return err

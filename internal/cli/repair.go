@@ -18,6 +18,7 @@ import (
 	"sluice.dev/sluice/internal/controller/restore"
 	"sluice.dev/sluice/internal/protocol/cellops"
 	"sluice.dev/sluice/internal/protocol/damage"
+	"sluice.dev/sluice/internal/protocol/fleet"
 	"sluice.dev/sluice/internal/protocol/letters"
 )
 
@@ -102,6 +103,9 @@ func (r *fleetRepair) run(ctx context.Context) error {
 		}
 		part, err := r.partFor(ctx, loss)
 		if err != nil {
+			return err
+		}
+		if err := checkOrder(r.backup, loss, part.Cells()); err != nil {
 			return err
 		}
 		losses, parts = append(losses, withBackup(loss, part.Cells(), r.backup.AsOf())), append(parts, part)
@@ -192,7 +196,10 @@ func (r *fleetRepair) openBackup(ctx context.Context, survey admin.DamageSurvey)
 	} else if err != nil {
 		return err
 	}
-	if r.backup.FleetID != survey.ID {
+	described, err := admin.Describe.Call(ctx, r.Client, admin.Ref{Fleet: r.result.Fleet})
+	if err != nil {
+		return err
+	} else if r.backup.FleetID != fleet.Lineage(survey.ID, described.Fork) {
 		return fmt.Errorf("backup %s is not known to be of this fleet, so nothing was given up", r.backup.ID())
 	}
 	r.result.Backup = r.backup.ID()
@@ -244,6 +251,21 @@ func (r *fleetRepair) partFor(ctx context.Context, loss damage.Loss) (backup.Par
 		return part, fmt.Errorf("backup %s will not do, and --backup picks another: %w", r.backup.ID(), err)
 	}
 	return part, nil
+}
+
+// checkOrder refuses a backup that has neither the cluster's time nor those of its copies, unless each copy's commit agrees with the time that it has.
+func checkOrder(b backup.Backup, loss damage.Loss, cells map[string]damage.Age) error {
+	if !b.Since.IsZero() {
+		return nil
+	}
+	for _, c := range loss.Cells {
+		copied, has := cells[c.Name]
+		if has && !c.Left.IsZero() && !c.Purged && damage.IsOrderInDoubt(b.Began.Unix(), copied, damage.Age{Second: c.Left.Unix(), Commit: c.Commit}) {
+			return fmt.Errorf("backup %s is of Sluice 0.5.0 or earlier, and does not show whether its copy of cell %q is newer than what is left, so no cell was overwritten: "+
+				"pick a later backup, or leave out --from, restore this one into another fleet, and import the cells that you want", b.ID(), c.Name)
+		}
+	}
+	return nil
 }
 
 // withBackup foretells which cells a backup will replace. The node also leaves out those that have been deleted or purged since.

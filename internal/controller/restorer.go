@@ -13,7 +13,6 @@ import (
 	"sluice.dev/sluice/internal/controller/plan"
 	"sluice.dev/sluice/internal/controller/restorer"
 	"sluice.dev/sluice/internal/controller/sweep"
-	"sluice.dev/sluice/internal/protocol/cellmove"
 	"sluice.dev/sluice/internal/protocol/cellops"
 	"sluice.dev/sluice/internal/protocol/fleet"
 )
@@ -85,13 +84,6 @@ func (f restoredFleet) Call(ctx context.Context, n restorer.Node, patience time.
 	return f.r.send(func(ctx context.Context) error {
 		return do(ctx, cellops.Node{Client: f.client(), Addr: n.Addr})
 	}, patience, ctx, n.Life)
-}
-
-func (f restoredFleet) Signs(ctx context.Context) (cellmove.Signs, error) {
-	if f.r.policy.Confined { // No cell moves to or from a preview.
-		return cellmove.Signs{}, nil
-	}
-	return cellmove.ReadSigns(ctx, f.r.data)
 }
 
 func (f restoredFleet) Budget() int64 {

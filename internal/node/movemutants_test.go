@@ -8,6 +8,7 @@ func TestAMoveBetweenFleetsFailsWithoutEachSafeguard(t *testing.T) {
 		{"the app does not run in a fenced cell", "err != nil", "err != nil && false", behind},
 		{"a frozen cell takes no commit", "c.IsFrozen() || c.Overwrites", "false", "TestNoOperatorOverwritesAFence"},
 		{"a fence never expires", "c.DB.BeganFenced()", "false", behind},
+		{"a step is in the sign before its commit", "sign.Value.Announcing(effect, last)", "sign.Value.Announcing(effect, last).Settled(sign.Value.Fence)", behind},
 		{"a retry is not told to go elsewhere", "q.Retried", "false", behind},
 	})
 }

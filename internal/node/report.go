@@ -61,6 +61,7 @@ func (n *Node) Report(ctx context.Context, order control.ReportOrder) (control.R
 	}
 	if order.FeedURL != nil {
 		n.Outflow.SetURL(*order.FeedURL)
+		n.Features.Overwriter.LeastEpoch.Store(order.LeastEpoch)
 		n.Features.Overwriter.HasConsumer.Store(*order.FeedURL != "")
 	}
 	report.Feed = n.Outflow.Report()

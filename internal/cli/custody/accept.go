@@ -14,6 +14,7 @@ import (
 	"sluice.dev/sluice/internal/base/record"
 	"sluice.dev/sluice/internal/controller/leader"
 	"sluice.dev/sluice/internal/protocol/cluster"
+	"sluice.dev/sluice/internal/protocol/fleet"
 )
 
 // Doubt is what keeps a store from serving, and what accepting it gives up.
@@ -116,11 +117,11 @@ func Fork(ctx context.Context, c cluster.Config, progress Progress) error {
 	if err != nil {
 		return err
 	}
-	return s.adopt(ctx, "cluster fork", progress)
+	return s.adopt(ctx, "cluster fork", true, progress)
 }
 
-// adopt makes a copy its cluster's store, with what it has.
-func (s *store) adopt(ctx context.Context, command string, progress Progress) error {
+// adopt makes a copy its cluster's store, with what it has. A fork's fleets are no longer the original's.
+func (s *store) adopt(ctx context.Context, command string, forks bool, progress Progress) error {
 	home, err := s.home(ctx)
 	if err != nil {
 		return err
@@ -137,6 +138,11 @@ func (s *store) adopt(ctx context.Context, command string, progress Progress) er
 	}
 	if err := s.tell(ctx, wire.Acceptance{}); err != nil {
 		return err
+	}
+	if forks { // It comes first, since another command may end what this one begins.
+		if err := s.amendFleets(ctx, progress, fleet.Fleet.Forked); err != nil {
+			return err
+		}
 	}
 	return s.startOver(ctx, home, cluster.Home{Addresses: []cluster.Address{s.config.Address()}}, command, progress)
 }
@@ -168,6 +174,9 @@ func (s *store) startOver(ctx context.Context, home record.Record[cluster.Home],
 		if _, err := bucket.Insist(ctx, func(ctx context.Context) (struct{}, error) { return struct{}{}, s.DeleteAll(ctx, prefix) }); err != nil {
 			return err
 		}
+	}
+	if err := s.amendFleets(ctx, progress, withLoss); err != nil {
+		return err
 	}
 	if err := errors.Join(s.note(ctx, command), leader.Open(ctx, s.Store)); err != nil {
 		return err

@@ -92,7 +92,7 @@ func (m *move) run(ctx context.Context) (err error) {
 		if err := m.Confirm(m.result); err != nil {
 			return err
 		}
-		return m.to.adopt(ctx, "store move --original-gone", m.Progress)
+		return m.to.adopt(ctx, "store move --original-gone", false, m.Progress)
 	case m.OriginalGone:
 		return unfit("the original at %s answers, so leave out --original-gone", m.from)
 	case err != nil:

@@ -212,6 +212,8 @@ type Summary struct {
 type Description struct {
 	Name string `json:"name"`
 	ID   string `json:"id"`
+	// Fork is as in fleet.Fleet.
+	Fork string `json:"fork,omitempty"`
 	// Paused says that an operator has paused the fleet's rollouts.
 	Paused bool `json:"paused"`
 	fleet.Spec

@@ -35,7 +35,9 @@ const holderCheck = time.Second
 
 // Layout says where a fleet's cells are, and what they may have had.
 type Layout struct {
-	ID         string           `json:"id"`
+	ID string `json:"id"`
+	// Fork is as in fleet.Fleet.
+	Fork       string           `json:"fork,omitempty"`
 	Created    time.Time        `json:"created,omitzero"`
 	Migrations migration.Ledger `json:"migrations"`
 	// Holders has each node's ranges. With Damaged, they cover every cell.
@@ -50,6 +52,9 @@ type Layout struct {
 	// MayCopyRuns says that a copy of a cell which is made now may have runs.
 	MayCopyRuns bool `json:"mayCopyRuns,omitempty"`
 }
+
+// Lineage is fleet.Lineage.
+func (l Layout) Lineage() string { return fleet.Lineage(l.ID, l.Fork) }
 
 // ForSweep is a sweep.Job's Layout, for a command whose visits go through the leader. That finds each range's present holder.
 func (l Layout) ForSweep() sweep.Layout {
@@ -244,9 +249,6 @@ func (s *server) mountBackup() {
 		if f, err := s.Controller.Fleet(r.Fleet); err == nil && r.terms.OfLoad && f.LoadKey() != r.terms.Key {
 			return &rpc.Error{Status: http.StatusPreconditionFailed, Message: ErrLoadOver.Error()}
 		}
-		if err := s.checkFences(ctx, r.Fleet); err != nil {
-			return err
-		}
 		return s.atRange(ctx, r.Fleet, r.Pin, r.span, func(ctx context.Context, n cellops.Node) error {
 			if err := s.checkHoldsRuns(r.Fleet, r.terms.MayHaveRuns); err != nil {
 				return err
@@ -294,7 +296,7 @@ func (s *server) layout(ctx context.Context, r Ref) (Layout, error) {
 		return Layout{}, tryAgain("some cells have no node")
 	}
 	f, err := s.Controller.Fleet(r.Fleet)
-	layout := Layout{ID: f.ID, Created: f.Created, Migrations: f.Progress.Migrations, Holders: byNode, Damaged: damaged, At: s.now(), FixedTimes: f.HasFixedTimes()}
+	layout := Layout{ID: f.ID, Fork: f.Fork, Created: f.Created, Migrations: f.Progress.Migrations, Holders: byNode, Damaged: damaged, At: s.now(), FixedTimes: f.HasFixedTimes()}
 	layout.MayCopyRuns = s.mayCopyRuns(r.Fleet)
 	if f.Loading != nil {
 		layout.Loading = f.Loading.Backup

@@ -73,9 +73,6 @@ func (s *server) beginLoad(ctx context.Context, c Change[loadTerms]) (fleet.Load
 	if r := restorer.OfFleet(); r.Running() {
 		return fleet.Load{}, fleet.ConflictError("a restore of " + c.Fleet + " from its history is under way: wait for it, or end it with `sluice fleet restore --cancel`")
 	}
-	if err := s.checkFences(ctx, c.Fleet); err != nil {
-		return fleet.Load{}, err
-	}
 	if err := s.checkHoldsRuns(c.Fleet, c.With.MayHaveRuns); err != nil {
 		return fleet.Load{}, err
 	}

@@ -137,9 +137,6 @@ func (s *server) askCells(ctx context.Context, f fleet.Fleet, c bulkCall[cellops
 // importFiles answers once the receipts are saved. If the stream breaks, it asks the cells which of them have their files.
 func (s *server) importFiles(ctx context.Context, c bulkCall[fileStream], parcels io.Reader, w io.Writer) error {
 	f, err := s.Controller.Fleet(c.Fleet)
-	if err == nil {
-		err = s.checkFences(ctx, c.Fleet)
-	}
 	if err != nil {
 		return err
 	}

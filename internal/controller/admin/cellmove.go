@@ -3,26 +3,28 @@ package admin
 import (
 	"context"
 	"crypto/rand"
+	"errors"
 	"fmt"
 	"io"
 	"net/http"
 
 	"golang.org/x/sync/errgroup"
 
-	"sluice.dev/sluice/internal/base/record"
 	"sluice.dev/sluice/internal/base/rpc"
 	"sluice.dev/sluice/internal/protocol/cellmove"
 	"sluice.dev/sluice/internal/protocol/cellops"
 	"sluice.dev/sluice/internal/protocol/fleet"
 	"sluice.dev/sluice/internal/protocol/lease"
+	"sluice.dev/sluice/internal/protocol/migration"
 )
 
 // The endpoints of `cell move`. The command gives the orders, so no leader keeps anything of a move.
 const (
 	// CheckMove refuses a cell that cannot leave or arrive now, and otherwise returns the digest of its fleet's program.
-	CheckMove Endpoint[MoveCheck, string]         = "/v1/cells/move/check"
-	moveLook  Endpoint[CellRef, cellmove.State]   = "/v1/cells/move/look"
-	moveOrder Endpoint[cellOrder, cellmove.State] = "/v1/cells/move/order"
+	CheckMove    Endpoint[MoveCheck, string]         = "/v1/cells/move/check"
+	GetMoveTerms Endpoint[CellRef, MoveTerms]        = "/v1/cells/move/terms"
+	moveLook     Endpoint[CellRef, cellmove.State]   = "/v1/cells/move/look"
+	moveOrder    Endpoint[cellOrder, cellmove.State] = "/v1/cells/move/order"
 
 	moveSendPath = "/v1/cells/move/send"
 	moveTakePath = "/v1/cells/move/take"
@@ -32,6 +34,12 @@ const (
 type MoveCheck struct {
 	CellRef
 	Leaves bool `json:"leaves,omitempty"`
+}
+
+// MoveTerms say which cells a fleet may have.
+type MoveTerms struct {
+	CellBytes  int64            `json:"cellBytes"`
+	Migrations migration.Ledger `json:"migrations"`
 }
 
 type cellOrder struct {
@@ -53,13 +61,13 @@ type MoveEnd struct {
 	Client *Client
 	// Cell must have its Pin.
 	Cell CellRef
-	// URL is as in a cellmove.Place.
-	URL string
+	// URL is as in a cellmove.Place, and Fork as in the fleet's Description.
+	URL, Fork string
 }
 
 // Place implements cellmove.End.
 func (e MoveEnd) Place() cellmove.Place {
-	return cellmove.Place{Fleet: e.Cell.Fleet, ID: e.Cell.ID, URL: e.URL}
+	return cellmove.Place{Fleet: e.Cell.Fleet, ID: fleet.Lineage(e.Cell.ID, e.Fork), URL: e.URL}
 }
 
 // Do implements cellmove.End.
@@ -72,7 +80,10 @@ func (e MoveEnd) Do(ctx context.Context, o cellmove.Order) (cellmove.State, erro
 
 // Send writes the file of the cell, which a move has frozen.
 func (e MoveEnd) Send(ctx context.Context, move string, w io.Writer) error {
-	return download(ctx, e.Client, moveSendPath, cellOrder{e.Cell, cellmove.Order{Move: move}}, w)
+	received := &meteredWriter{Writer: w}
+	return e.Client.unlessStalled(ctx, received.bytes.Load, func(ctx context.Context) error {
+		return download(ctx, e.Client, moveSendPath, cellOrder{e.Cell, cellmove.Order{Move: move}}, received)
+	})
 }
 
 // Take gives the cell such a file.
@@ -81,18 +92,26 @@ func (e MoveEnd) Take(ctx context.Context, copied cellmove.Copy, file io.ReaderA
 	query.Set("fleet", e.Cell.Fleet)
 	query.Set("id", e.Cell.ID)
 	query.Set(callParameter, rand.Text())
-	return e.Client.do(ctx, func(ctx context.Context, addr string) error {
-		return e.Client.post(ctx, addr, moveTakePath+"?"+query.Encode(), io.NewSectionReader(file, 0, copied.Bytes))
+	sent := &meteredFile{ReaderAt: file}
+	return e.Client.unlessStalled(ctx, sent.furthest.Load, func(ctx context.Context) error {
+		return e.Client.do(ctx, func(ctx context.Context, addr string) error {
+			return e.Client.post(ctx, addr, moveTakePath+"?"+query.Encode(), io.NewSectionReader(sent, 0, copied.Bytes))
+		})
 	})
 }
 
 func (s *server) mountMoves() {
 	order := func(ctx context.Context, o cellOrder) (cellmove.State, error) {
 		return atMover(ctx, s, o.CellRef, func(ctx context.Context, n cellops.Node) (cellmove.State, error) {
-			return rpc.Call[cellmove.State](ctx, n.Client, n.Addr, cellmove.OrderPath, o.call())
+			state, err := rpc.Call[cellmove.State](ctx, n.Client, n.Addr, cellmove.OrderPath, o.call())
+			return state, unlessOlderProgram(o.Fleet, err)
 		})
 	}
 	serve(s, CheckMove, touches(Admin, "cell move"), s.checkMove)
+	serve(s, GetMoveTerms, touches(Admin, "cell move"), func(ctx context.Context, c CellRef) (MoveTerms, error) {
+		f, err := s.fleetWithCells(ctx, c.Fleet)
+		return MoveTerms{int64(f.Newest().Config.Limits.Cell), f.Progress.Migrations}, err
+	})
 	serve(s, moveLook, touches(Admin, "cell move"), func(ctx context.Context, c CellRef) (cellmove.State, error) {
 		return order(ctx, cellOrder{c, cellmove.Order{Step: cellmove.Look}})
 	})
@@ -105,7 +124,7 @@ func (s *server) mountMoves() {
 	}
 	serveUpload(s, moveTakePath, touches(Admin, "cell move"), cellsPatience, parse, func(ctx context.Context, d cellDelivery, file io.Reader) error {
 		_, err := atMover(ctx, s, d.CellRef, func(ctx context.Context, n cellops.Node) (None, error) {
-			return None{}, cellmove.Deliver(ctx, n, cellmove.Delivery{Cell: d.Cell, Copy: d.Copy}, file)
+			return None{}, unlessOlderProgram(d.Fleet, cellmove.Deliver(ctx, n, cellmove.Delivery{Cell: d.Cell, Copy: d.Copy}, file))
 		})
 		return err
 	})
@@ -124,7 +143,7 @@ func (s *server) sendFrozen(ctx context.Context, o cellOrder, w io.Writer) error
 	return err
 }
 
-// atMover is atHolder for a fleet whose cells can move. It is the one place that refuses a node of protocol 6.
+// atMover is atHolder for a fleet whose cells can move.
 func atMover[T any](ctx context.Context, s *server, c CellRef, call func(context.Context, cellops.Node) (T, error)) (none T, _ error) {
 	f, err := s.fleetWithCells(ctx, c.Fleet)
 	if err != nil {
@@ -132,49 +151,15 @@ func atMover[T any](ctx context.Context, s *server, c CellRef, call func(context
 	} else if f.Parent != "" {
 		return none, invalid("no cell can move to or from a preview")
 	}
-	if outdated, err := s.Controller.Outdated(c.Fleet); err != nil {
-		return none, err
-	} else if outdated {
-		return none, fleet.ConflictError(c.Fleet + " runs a program of an earlier Sluice, which cannot move cells: rebuild the app, and deploy it")
-	}
 	return atHolder(ctx, s, c, call)
 }
 
-// checkFences comes before an import into many cells, with which a node of protocol 6 would overwrite a fence.
-func (s *server) checkFences(ctx context.Context, name string) error {
-	return s.refuseIfSigned(ctx, name, func(data record.Store) (bool, error) {
-		signs, err := cellmove.ReadSigns(ctx, data)
-		return len(signs) > 0, err
-	})
-}
-
-// overwriteAtHolder is atHolder for a call that replaces or deletes its cell.
-func (s *server) overwriteAtHolder(ctx context.Context, c CellRef, call func(context.Context, cellops.Node) error) error {
-	_, err := atHolder(ctx, s, c, func(ctx context.Context, n cellops.Node) (None, error) {
-		// It asks once the holder is chosen, so that a rollback cannot come in between.
-		if err := s.refuseIfSigned(ctx, c.Fleet, func(data record.Store) (bool, error) { return cellmove.HasSign(ctx, data, c.Cell) }); err != nil {
-			return None{}, final{err}
-		}
-		return None{}, call(ctx, n)
-	})
+// unlessOlderProgram explains the refusal of a node of protocol 7, which has no such path.
+func unlessOlderProgram(name string, err error) error {
+	if refusal, refused := errors.AsType[*rpc.Error](err); refused && refusal.Status == http.StatusNotFound {
+		return &rpc.Error{Status: http.StatusConflict, Message: name + " runs a program of an earlier Sluice, which cannot move cells: rebuild the app, and deploy it"}
+	}
 	return err
-}
-
-func (s *server) refuseIfSigned(ctx context.Context, name string, signed func(record.Store) (bool, error)) error {
-	f, err := s.fleetWithCells(ctx, name)
-	if err != nil || f.Parent != "" {
-		return err
-	}
-	if outdated, err := s.Controller.Outdated(name); !outdated || err != nil {
-		return err
-	}
-	switch fenced, err := signed(s.dataOf(f.ID)); {
-	case err != nil:
-		return tryAgain(err.Error())
-	case fenced:
-		return fleet.ConflictError(name + " runs a program of an earlier Sluice, which would overwrite a cell that has been in a move between fleets: rebuild the app, and deploy it")
-	}
-	return nil
 }
 
 func (s *server) checkMove(ctx context.Context, c MoveCheck) (digest string, _ error) {

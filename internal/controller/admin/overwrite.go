@@ -120,3 +120,9 @@ func parseImport(r *http.Request) cellImport {
 	terms := cellops.ParseImport(query)
 	return cellImport{CellRef{Ref{query.Get("fleet")}, Pin{query.Get("id")}, cellops.Target{Cell: terms.Cell}}, terms}
 }
+
+// overwriteAtHolder is atHolder for a call that replaces or deletes its cell.
+func (s *server) overwriteAtHolder(ctx context.Context, c CellRef, call func(context.Context, cellops.Node) error) error {
+	_, err := atHolder(ctx, s, c, func(ctx context.Context, n cellops.Node) (None, error) { return None{}, call(ctx, n) })
+	return err
+}

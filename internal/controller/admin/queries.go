@@ -98,7 +98,7 @@ func (s *server) list(ctx context.Context, wanted func(fleet.Fleet) bool) ([]Sum
 
 func describe(f fleet.Fleet) Description {
 	d := Description{
-		Name: f.Name, ID: f.ID, Paused: f.Paused, Spec: f.Spec, Limits: f.Config.Limits, StrictReads: f.Config.StrictReads, Routes: f.Config.Routes,
+		Name: f.Name, ID: f.ID, Fork: f.Fork, Paused: f.Paused, Spec: f.Spec, Limits: f.Config.Limits, StrictReads: f.Config.StrictReads, Routes: f.Config.Routes,
 		Tokens: []string{}, History: []Release{},
 	}
 	d.Env, d.Secrets = f.Config.Names()

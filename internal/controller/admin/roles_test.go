@@ -40,7 +40,7 @@ var leastRole = map[string]Role{
 	string(ListRuns): Admin, string(ResumeRuns): Admin, string(CancelRuns): Admin,
 	string(deleteCell): Admin, exportPath: Admin, importPath: Admin,
 	string(CellHistory): Admin, string(RestoreCell): Admin, string(BeginRestore): Admin, string(CancelRestore): Admin,
-	string(CheckMove): Admin, string(moveLook): Admin, string(moveOrder): Admin, moveSendPath: Admin, moveTakePath: Admin,
+	string(CheckMove): Admin, string(GetMoveTerms): Admin, string(moveLook): Admin, string(moveOrder): Admin, moveSendPath: Admin, moveTakePath: Admin,
 	string(HoldMail): Admin, string(QueueLettersAgain): Admin,
 	string(Diff): Admin, string(DiffCell): Admin,
 	string(PurgeCell): Admin, string(purgeProgress): Viewer,

@@ -90,7 +90,7 @@ func (o *Fleet) Asking(n *Node, head control.Order) control.ReportOrder {
 	}
 	order.LiveTaskNodes, order.RetryFailedFor = o.runningTasks(n.Said().TaskNodes), o.mayMendWork()
 	order.DeadNodes = o.deathsFor(n)
-	order.FeedURL = new(o.Record.FeedURL())
+	order.FeedURL, order.LeastEpoch = new(o.Record.FeedURL()), o.Record.LeastEpoch()
 	if at, found := slices.BinarySearchFunc(o.Hosts, n.Host, func(h Host, name string) int { return cmp.Compare(h.Name, name) }); found {
 		order.ReliefExpected, order.HostQueues = o.Hosts[at].Slow.ReliefExpected, o.Hosts[at].Allowance.Queueing
 	}

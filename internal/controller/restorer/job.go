@@ -267,16 +267,11 @@ func (j *job) takeBack(ctx context.Context, r fleet.Restore) (fleet.Restore, err
 	if err := j.awaitSecond(ctx, r.Began); err != nil {
 		return r, err
 	}
-	// The plan's cells are held, so none can begin a move after this.
-	signs, err := j.Fleet.Signs(ctx)
-	if err != nil {
-		return r, err
-	}
 	budget, since := j.Fleet.Budget(), j.question(r).Start()
 	var tallies restore.Tallies
 	order := func(ctx context.Context, node cellops.Node, given sweep.Order) error {
 		span := given.Range
-		moves, refused := j.withoutMoved(keyspace.Within(j.moves, span, cellops.Move.Hash), given.Node.Name, signs)
+		moves, refused := keyspace.Within(j.moves, span, cellops.Move.Hash), cellops.Tally{}
 		o := cellops.TakeBack{ID: j.id, Range: span, Moves: moves, Since: since, SkipLaterWrites: r.SkipLaterWrites}
 		o.OpensSecond = r.Cell != nil
 		if r.Cell == nil {

@@ -23,7 +23,6 @@ import (
 	"sluice.dev/sluice/internal/base/record"
 	"sluice.dev/sluice/internal/controller/sweep"
 	"sluice.dev/sluice/internal/controller/timing"
-	"sluice.dev/sluice/internal/protocol/cellmove"
 	"sluice.dev/sluice/internal/protocol/cellops"
 	"sluice.dev/sluice/internal/protocol/fleet"
 )
@@ -40,8 +39,6 @@ type Fleet interface {
 	Nodes() Nodes
 	// Call runs do under the leader's epoch. The context that it passes ends with ctx, with the patience, or when the node is gone.
 	Call(ctx context.Context, n Node, patience time.Duration, do func(context.Context, cellops.Node) error) error
-	// Signs has those of the cells that have been in a move between fleets.
-	Signs(context.Context) (cellmove.Signs, error)
 	// Budget is how many bytes a second a restore of the fleet may read.
 	Budget() int64
 	// Changed says that the record of restores has.

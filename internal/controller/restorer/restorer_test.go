@@ -53,8 +53,6 @@ type stage struct {
 	queuedUnder []int
 	// releases follow the first three.
 	releases []fleet.Release
-	// moved says that the cell has been in a move between fleets, and knowsMoves that its holder is of protocol 7.
-	moved, knowsMoves bool
 	// holdsRuns says that the holder is of a version that has runs. query answers a statement in the cell.
 	holdsRuns bool
 	query     func(cellops.Target) (cellops.Result, error)
@@ -159,7 +157,7 @@ func (s *stage) Nodes() (nodes Nodes) {
 		if s.stranded {
 			nodes.Stranded = cellops.Damaged{keyspace.Root: "a pack is missing"}
 		} else {
-			nodes.Live = append(nodes.Live, Node{Holder: sweep.Holder{Node: lease.Node{Name: "holder", Release: 3}, Ranges: []keyspace.Range{keyspace.Root}}, KnowsMoves: s.knowsMoves})
+			nodes.Live = append(nodes.Live, Node{Holder: sweep.Holder{Node: lease.Node{Name: "holder", Release: 3}, Ranges: []keyspace.Range{keyspace.Root}}})
 		}
 	})
 	return nodes

@@ -28,6 +28,7 @@ import (
 	"sluice.dev/sluice/internal/node/reply"
 	"sluice.dev/sluice/internal/node/sched"
 	"sluice.dev/sluice/internal/node/snapshot"
+	"sluice.dev/sluice/internal/protocol/cellmove"
 	"sluice.dev/sluice/internal/protocol/cellops"
 )
 
@@ -243,6 +244,15 @@ func (b *Server) PutBack(ctx context.Context, p cellops.Parcel, file celldb.Spoo
 	if err != nil {
 		return err
 	}
+	if o.Fence.Phase != "" {
+		sign, err := cellmove.ReadSign(ctx, b.kernel.Engine.FleetStore(), p.Cell)
+		if err != nil {
+			return err
+		} else if sign.Value.Arrived != o.Fence.Move {
+			return b.putBackUnlessInUse(ctx, p.Cell, o, terms)
+		}
+		o.Fence = cellmove.Fence{} // That move has brought the cell here since.
+	}
 	objection := func(empty bool) error {
 		return cmp.Or(b.checkLoad(terms), overwrite.UnlessEmpty(terms.Replace)(empty))
 	}
@@ -259,10 +269,11 @@ func (b *Server) overwrite(ctx context.Context, cell string, o overwrite.Content
 func ContentOf(ctx context.Context, k *kernel.Live, p cellops.Parcel, file celldb.Spool, terms cellops.WriteTerms) (overwrite.Content, error) {
 	wake, err := cellfile.FirstTimer(ctx, k.Pool, file, p.Bytes)
 	waiting, unread := cellfile.WaitingEntries(ctx, k.Pool, file, p.Bytes)
-	if err := cmp.Or(err, unread); err != nil {
+	fence, unfenced := cellfile.FenceOf(ctx, k.Pool, file, p.Bytes)
+	if err := cmp.Or(err, unread, unfenced); err != nil {
 		return overwrite.Content{}, cmp.Or(context.Cause(ctx), command.Refuse(http.StatusBadRequest, err))
 	}
-	o := overwrite.Content{File: io.NewSectionReader(file, 0, p.Bytes), Wake: wake, Key: terms.Key, OfLoad: terms.OfLoad, Receipt: reply.Overwritten}
+	o := overwrite.Content{File: io.NewSectionReader(file, 0, p.Bytes), Wake: wake, Fence: fence, Key: terms.Key, OfLoad: terms.OfLoad, Receipt: reply.Overwritten}
 	o.BackupAge, o.BackupCommit, o.Waiting, o.Resumed = terms.BackupAge(time.Now()), p.Commit, waiting, terms.Resumed
 	return o, nil
 }

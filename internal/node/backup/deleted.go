@@ -8,6 +8,7 @@ import (
 	"io"
 	"net/http"
 
+	"sluice.dev/sluice/internal/base/record"
 	"sluice.dev/sluice/internal/engine"
 	"sluice.dev/sluice/internal/node/celldb/cellfile"
 	"sluice.dev/sluice/internal/node/command"
@@ -47,7 +48,8 @@ func (b *Server) leftIn(ctx context.Context, file io.ReaderAt, cell cellops.Info
 	lines, unencoded := feed.Encode(entries)
 	p := cellops.Parcel{Cell: cell.Name, Waiting: string(lines)}
 	fence, err := cellfile.FenceOf(ctx, b.kernel.Pool, file, cell.Bytes)
-	if fence.Phase == cellmove.Gone {
+	if fence.HasMoved() {
+		fence.Phase = cellmove.Gone
 		text, _ := json.Marshal(fence) // It cannot fail for this type.
 		p.Fence = string(text)
 	}
@@ -56,29 +58,58 @@ func (b *Server) leftIn(ctx context.Context, file io.ReaderAt, cell cellops.Info
 
 // putBackDeleted has a deleted cell send its entries and have its fence, by deleting it again. A cell that has its name by now is left alone.
 func (b *Server) putBackDeleted(ctx context.Context, p cellops.Parcel, terms cellops.WriteTerms) error {
+	o, err := ContentOfDeleted(p, terms)
+	if err != nil {
+		return err
+	}
+	return b.putBackUnlessInUse(ctx, p.Cell, o, terms)
+}
+
+// ContentOfDeleted returns what a backup has of a deleted cell, as that cell's next content.
+func ContentOfDeleted(p cellops.Parcel, terms cellops.WriteTerms) (overwrite.Content, error) {
 	waiting, err := feed.Decode([]byte(p.Waiting))
-	var fence cellmove.Fence
+	o := overwrite.Content{File: overwrite.NoFile(), Waiting: waiting, Key: terms.Key, OfLoad: terms.OfLoad, Receipt: reply.Overwritten}
 	if p.Fence != "" && err == nil {
-		err = json.Unmarshal([]byte(p.Fence), &fence)
+		err = json.Unmarshal([]byte(p.Fence), &o.Fence)
 	}
 	if err != nil {
-		return command.Refuse(http.StatusBadRequest, err)
+		return o, command.Refuse(http.StatusBadRequest, err)
 	}
-	if p.Fence != "" {
-		if err := cellmove.PutSign(ctx, b.kernel.Engine.FleetStore(), p.Cell); err != nil {
-			return err
-		}
-	}
-	o := overwrite.Content{Fence: fence, File: io.NewSectionReader(nil, 0, 0), Waiting: waiting, Key: terms.Key, OfLoad: terms.OfLoad, Receipt: reply.Overwritten}
+	return o, nil
+}
+
+// putBackUnlessInUse is for content that replaces nothing: what a deleted cell has left, or a cell that another fleet may serve.
+// Its fence comes back only in a fleet whose own moves have had no say, and goes into the cell's sign first.
+func (b *Server) putBackUnlessInUse(ctx context.Context, cell string, o overwrite.Content, terms cellops.WriteTerms) error {
 	objection := func(empty bool) error {
-		if empty {
-			return b.checkLoad(terms)
+		switch err := b.checkLoad(terms); {
+		case err != nil:
+			return err
+		case !empty:
+			return errInUse
+		case o.Fence.Phase == "":
+			return nil
 		}
-		return cmp.Or(b.checkLoad(terms), errInUse)
+		return signFence(ctx, b.kernel.Engine.FleetStore(), cell, o.Fence)
 	}
-	err = b.overwrite(ctx, p.Cell, o, objection)
+	err := b.overwrite(ctx, cell, o, objection)
 	if errors.Is(err, errInUse) {
 		return nil
 	}
 	return err
+}
+
+// signFence runs in the cell's turn, so no step of a move comes between the sign and the commit.
+func signFence(ctx context.Context, store record.Store, cell string, fence cellmove.Fence) error {
+	for {
+		sign, err := cellmove.ReadSign(ctx, store, cell)
+		if err != nil {
+			return err
+		} else if !sign.Value.AdmitsBackup() {
+			return errInUse
+		}
+		if err := cellmove.SwapSign(ctx, store, cell, sign, sign.Value.Settled(fence)); !errors.Is(err, record.ErrConflict) {
+			return err
+		}
+	}
 }

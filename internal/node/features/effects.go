@@ -58,7 +58,7 @@ func (s *Set) doInTransaction(c *kernel.Call, e app.Effect) (reply app.Reply, er
 	case app.Mail:
 		err = s.Post.Send(c, e.Name, e.Data)
 	case app.Emit:
-		err = outflow.Emit(c, e.Data)
+		err = outflow.Emit(c, e.Data, s.Overwriter.LeastEpoch.Load())
 	case app.Delete, app.Purge:
 		err = overwrite.Delete(c, e.Op == app.Purge)
 	case app.Accept:

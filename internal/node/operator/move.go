@@ -58,44 +58,21 @@ func (m *Mover) mount(mux *http.ServeMux) {
 
 // Do carries out an order in one transaction.
 func (m *Mover) Do(ctx context.Context, call cellmove.Call) (cellmove.State, error) {
-	if call.Step == cellmove.Freeze {
-		if err := m.putSign(ctx, call.Cell); err != nil {
+	if call.Step != cellmove.Look {
+		err := m.step(ctx, call.Cell, func(c *kernel.Call, state cellmove.State) (cellmove.Effect, error) {
+			effect, err := call.Apply(state, rand.Text(), c.View.Age())
+			if err != nil {
+				return effect, conflict(err)
+			} else if !effect.Changes {
+				return effect, nil
+			}
+			return effect, m.carryOut(c, call.Step, effect)
+		})
+		if err != nil {
 			return cellmove.State{}, err
 		}
 	}
-	run := func(c *kernel.Call) (cellmove.State, error) {
-		state, err := stateOf(c)
-		if err != nil {
-			return state, err
-		}
-		effect, err := call.Apply(state, rand.Text(), c.View.Age())
-		if err != nil {
-			return state, conflict(err)
-		} else if !effect.Changes {
-			return state, nil
-		}
-		if state.Fence = effect.Fence; effect.Purges {
-			state.Bytes = 0
-		}
-		return state, m.carryOut(c, call.Step, effect)
-	}
-	state, refusal, err := command.Operate(ctx, m.kernel, sched.Request, call.Cell, false, run)
-	if refusal == nil && err == nil && call.Step == cellmove.Freeze { // The fence may have made the file larger.
-		return m.Do(ctx, cellmove.Call{Cell: call.Cell, Order: cellmove.Order{Step: cellmove.Look}})
-	}
-	return state, command.ForOperator(refusal, err, false)
-}
-
-func (m *Mover) putSign(ctx context.Context, cell string) error {
-	return command.ForOperator(nil, cellmove.PutSign(ctx, m.kernel.Engine.FleetStore(), cell), false)
-}
-
-// stateOf has the size that the cell had before the call.
-func stateOf(c *kernel.Call) (s cellmove.State, err error) {
-	if s.Fence, err = c.Fence(); !kernel.IsEmpty(c.View.Info()) {
-		s.Bytes = c.View.Info().Bytes
-	}
-	return s, err
+	return m.look(ctx, call.Cell, call.EndsTurn())
 }
 
 func (m *Mover) carryOut(c *kernel.Call, step cellmove.Step, e cellmove.Effect) (err error) {
@@ -105,6 +82,7 @@ func (m *Mover) carryOut(c *kernel.Call, step cellmove.Step, e cellmove.Effect) 
 	}
 	// A fence changes nothing that a restore should undo. The cell's timers are due again once it has none.
 	c.Origin, c.RenewsWake = &cellops.Origin{Maker: cellops.ByUpkeep}, true
+	c.StaysEmpty = kernel.IsEmpty(c.View.Info()) // A repair may have left only the fence.
 	switch step {
 	case cellmove.Freeze:
 		err = m.mayFreeze(c)
@@ -163,9 +141,6 @@ func (m *Mover) frozenFence(ctx context.Context, file io.ReaderAt, size int64, m
 // Take saves a copy as a cell that is Arriving.
 func (m *Mover) Take(ctx context.Context, d cellmove.Delivery, body io.Reader) error {
 	file, err := m.receive(ctx, d, body)
-	if err == nil {
-		err = m.putSign(ctx, d.Cell)
-	}
 	if err != nil {
 		return err
 	}
@@ -177,18 +152,24 @@ func (m *Mover) Take(ctx context.Context, d cellmove.Delivery, body io.Reader) e
 	if err := command.ForOperator(refusal, err, false); err != nil {
 		return err
 	}
-	size, err := cellfile.Naturalize(ctx, m.kernel.Pool, file, d.Bytes, frozen, now)
+	size, keys, err := cellfile.Naturalize(ctx, m.kernel.Pool, file, d.Bytes, d.From, frozen, now)
 	if err != nil {
 		return overwrite.ImportRefusal(err)
 	}
 	o := overwrite.Content{File: io.NewSectionReader(file, 0, size), Key: "move " + d.Move, Receipt: reply.Overwritten, Travels: true}
-	_, refusal, err = command.Operate(ctx, m.kernel, sched.Request, d.Cell, false, func(c *kernel.Call) (struct{}, error) { return struct{}{}, m.arrive(c, d.Copy, o) })
-	return command.ForOperator(refusal, err, false)
+	o.Answers = keys
+	err = m.step(ctx, d.Cell, func(c *kernel.Call, state cellmove.State) (cellmove.Effect, error) {
+		return m.arrive(c, state, d.Copy, o)
+	})
+	if err == nil {
+		_, err = m.look(ctx, d.Cell, false)
+	}
+	return err
 }
 
 // receive returns a whole file that the app can serve. It lasts until ctx ends.
 func (m *Mover) receive(ctx context.Context, d cellmove.Delivery, body io.Reader) (celldb.Spool, error) {
-	if limit := m.kernel.Limits.CellBytes; d.Bytes > limit {
+	if limit := m.kernel.Limits.CellBytes; d.Bytes > limit && (d.Limit == 0 || d.Limit > limit) {
 		return nil, command.Refuse(http.StatusRequestEntityTooLarge, fmt.Errorf("the cell is over the new fleet's limits.cell of %d bytes", limit))
 	}
 	file, err := m.copier.NewSpool(ctx)
@@ -205,28 +186,27 @@ func (m *Mover) receive(ctx context.Context, d cellmove.Delivery, body io.Reader
 	}
 	if had, err := celldb.MigrationsOf(file); err != nil {
 		return nil, overwrite.ImportRefusal(err)
-	} else if known := len(m.kernel.App.Migrations); had > known {
-		return nil, conflict(fmt.Errorf("the cell has had %d migrations, and the new fleet's program has %d", had, known))
+	} else if known := max(len(m.kernel.App.Migrations), d.Migrations); had > known {
+		return nil, conflict(fmt.Errorf("the cell has had %d migrations, and the new fleet only %d of them", had, known))
 	}
 	return file, nil
 }
 
 // arrive does nothing for a copy that has come before, even if the cell has been opened and deleted since.
-func (m *Mover) arrive(c *kernel.Call, copied cellmove.Copy, o overwrite.Content) error {
-	state, err := stateOf(c)
-	if err != nil || o.HasTakenEffect(c) {
-		return err
+func (m *Mover) arrive(c *kernel.Call, state cellmove.State, copied cellmove.Copy, o overwrite.Content) (none cellmove.Effect, err error) {
+	if o.HasTakenEffect(c) {
+		return none, nil
 	}
 	switch o.Fence, err = copied.Arrival(state); {
 	case err != nil:
-		return conflict(err)
+		return none, conflict(err)
 	case o.Fence.Phase == "":
-		return nil
+		return none, nil
 	case m.isHeld(c.Cell):
-		return errHeld
+		return none, errHeld
 	}
 	c.SetsFence(o.Fence)
-	return m.overwriter.Apply(c, o, nil)
+	return cellmove.Effect{Changes: true, Fence: o.Fence}, m.overwriter.Apply(c, o, nil)
 }
 
 // SenderTo returns one of the node's other cells in which letters wait for a cell, or none. Such a sender wakes within its longest wait.

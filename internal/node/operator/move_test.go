@@ -146,7 +146,7 @@ func interrupt(t *testing.T, w *World, calls []string, mishap, then string) {
 		if err := cellmove.CallOff(ctx, east); hasLeft != (err != nil) {
 			t.Fatalf("calling it off says %v", err)
 		}
-		if Check(move.Tidy(ctx)); !hasLeft && (!c.write() || west.Look() != cellmove.State{}) {
+		if Check(move.Tidy(ctx)); !hasLeft && (!c.write() || !west.Look().IsBlank()) {
 			t.Fatalf("the places have %+v and %+v", east.Look(), west.Look())
 		}
 	}

@@ -9,6 +9,7 @@ import (
 	"sluice.dev/sluice/internal/node/celldb/timerdb"
 	"sluice.dev/sluice/internal/node/delivery"
 	"sluice.dev/sluice/internal/node/kernel"
+	"sluice.dev/sluice/internal/node/overwrite"
 	"sluice.dev/sluice/internal/protocol/feed"
 	"sluice.dev/sluice/internal/protocol/launch"
 )
@@ -22,8 +23,8 @@ func room(limits launch.Limits) int64 { return min(limits.CellBytes/4, limits.Me
 // hasWork is the state of a call that leaves its cell with entries to send.
 type hasWork struct{}
 
-// Emit implements sluice.Emit.
-func Emit(c *kernel.Call, payload []byte) error {
+// Emit implements sluice.Emit. leastEpoch is as in control.ReportOrder.
+func Emit(c *kernel.Call, payload []byte, leastEpoch int64) error {
 	if err := delivery.CheckPayload("an entry", payload); err != nil {
 		return err
 	}
@@ -33,6 +34,9 @@ func Emit(c *kernel.Call, payload []byte) error {
 	}
 	outbox := feeddb.Of(c.DB)
 	end, err := outbox.End()
+	if err == nil && end.Epoch != 0 && end.Epoch < leastEpoch {
+		end, err = beginAfterLoss(outbox, end, c.Calendar.Now(), leastEpoch)
+	}
 	var waiting int64
 	if err == nil && end.Kind != "" {
 		waiting, _, err = outbox.Waiting()
@@ -57,6 +61,15 @@ func Emit(c *kernel.Call, payload []byte) error {
 		return err
 	}
 	return refusal
+}
+
+// beginAfterLoss adds a gap in a new epoch, and returns the new end. The consumer may have had the positions that follow the old one.
+func beginAfterLoss(outbox feeddb.Outbox, end feeddb.End, now time.Time, leastEpoch int64) (feeddb.End, error) {
+	gap := feed.Entry{Position: feeddb.NewEpoch(feed.Position{Epoch: leastEpoch}, now), Kind: feed.Gap, At: now}
+	if err := outbox.Append(end, gap); err != nil {
+		return end, err
+	}
+	return outbox.End()
 }
 
 // Prepare sets the timer in a transaction that has emitted.
@@ -94,6 +107,9 @@ func Fire(c *kernel.Call, _ timerdb.Timer) error {
 func remove(c *kernel.Call, upTo feed.Position) (since time.Time, _ error) {
 	c.StaysEmpty = kernel.IsEmpty(c.View.Info())
 	outbox := feeddb.Of(c.DB)
+	if err := overwrite.NoteTaken(c, upTo); err != nil {
+		return since, err
+	}
 	if err := outbox.Remove(upTo); err != nil {
 		return since, err
 	}

@@ -43,8 +43,12 @@ func IsDeleting(c *kernel.Call) bool { return c.DB.Deletion() != celldb.NoDeleti
 // KeepAnswer has the answer to a request that deletes its own cell outlast that. The app must have returned.
 func KeepAnswer(c *kernel.Call, a answerdb.Answer) { kernel.State[lastAnswer](c).Answer = a }
 
-// Prepare carries out the deletion that the app has asked for, if any.
+// Prepare carries out the deletion that the app has asked for, if any, or the purge that NoteTaken has.
 func (w *Writer) Prepare(c *kernel.Call) error {
+	if drained := kernel.StateIfAny[drainedRemnant](c); drained != nil {
+		c.SetsFence(drained.fence)
+		return w.Apply(c, Content{File: NoFile(), Purge: purge.NewID(), Fence: drained.fence, Travels: true}, nil)
+	}
 	asked := c.DB.Deletion()
 	if asked == celldb.NoDeletion {
 		return nil

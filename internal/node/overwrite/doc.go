@@ -5,6 +5,7 @@
 //   - the ids of recent requests, and the answers and receipts under keys, so that no repeat runs one again;
 //   - what the cell has had by mail, so that no letter is taken twice;
 //   - the entries that wait for the feed's consumer, and one more that tells of the new content;
+//   - the commit by which the cell arrived from another fleet, since no restore may go back beyond that;
 //   - the marks of purges, and the number of a restore that may not have ended.
 //
 // A deleted cell that has any of those is a remnant. The app sees it as empty, and it goes once they have expired.

@@ -8,6 +8,7 @@ import (
 
 	"sluice.dev/sluice/internal/node/celldb/feeddb"
 	"sluice.dev/sluice/internal/node/kernel"
+	"sluice.dev/sluice/internal/protocol/cellmove"
 	"sluice.dev/sluice/internal/protocol/feed"
 )
 
@@ -69,4 +70,22 @@ func feedNeeds(c *kernel.Call) bool {
 	end, _ := feeddb.Of(c.DB).End() // As in entriesFor.
 	// Safeguard: a deleted cell stays until its entries are taken.
 	return end.Kind != "" || c.Calendar.Now().Sub(time.UnixMilli(end.Epoch)) < epochMargin
+}
+
+// drainedRemnant is the state of a call that removes the last payload from a cell that has moved.
+type drainedRemnant struct{ fence cellmove.Fence }
+
+// NoteTaken precedes the removal of entries that the consumer has taken. A move's purge spares those that wait,
+// so once the last payload has gone, the cell is purged again.
+func NoteTaken(c *kernel.Call, upTo feed.Position) error {
+	fence, err := c.Fence()
+	if fence.Phase != cellmove.Gone {
+		return err
+	}
+	entries, _, err := feeddb.Of(c.DB).First(math.MaxInt64)
+	entries = slices.DeleteFunc(entries, func(e feed.Entry) bool { return e.Kind != feed.Emit })
+	if len(entries) > 0 && !entries[len(entries)-1].After(upTo) {
+		kernel.State[drainedRemnant](c).fence = fence
+	}
+	return err
 }

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"net/http"
 
+	"sluice.dev/sluice/internal/node/celldb/fencedb"
 	"sluice.dev/sluice/internal/node/command"
 	"sluice.dev/sluice/internal/node/kernel"
 )
@@ -22,4 +23,18 @@ func (w *Writer) checkHiddenFence(c *kernel.Call) error {
 		return ErrMayBeFenced
 	}
 	return err
+}
+
+// arrivalFor returns the commit before the one by which a cell's next content has arrived from another fleet, or nil.
+func arrivalFor(c *kernel.Call, next Content) *uint64 {
+	switch {
+	case next.Purge != "" || next.Travels:
+		return nil
+	case next.HasArrived && next.Arrival == nil: // That commit is lost, and the repair's stands for it.
+		return new(c.View.Info().Commit)
+	case next.Repairs:
+		return next.Arrival
+	}
+	arrival, _ := fencedb.Of(c.DB).Arrival() // As in HasTakenEffect.
+	return arrival
 }

@@ -38,6 +38,8 @@ type Writer struct {
 	HasBeenInMove func(ctx context.Context, cell string) (bool, error)
 	// HasConsumer says that the fleet has a feed.url. Without one, only a cell that has emitted tells the feed that it is overwritten.
 	HasConsumer atomic.Bool
+	// LeastEpoch is as in control.ReportOrder.
+	LeastEpoch atomic.Int64
 	// Shapes checks imported files that are ahead of the app.
 	Shapes *Shapes
 }
@@ -61,6 +63,8 @@ func (w *Writer) Transact(ctx context.Context, k *kernel.Live, class sched.Class
 		}
 		switch fence, _ := c.Fence(); { // As in HasTakenEffect.
 		case o.SparesMoved && fence.HasMoved():
+			return struct{}{}, nil
+		case o.Fence.Phase != "" && o.Fence.Same(fence) && !o.Repairs: // A backup has the cell as it is.
 			return struct{}{}, nil
 		case fence.Phase != "" && !o.Repairs:
 			return struct{}{}, kernel.FencedError{Fence: fence}
@@ -86,7 +90,7 @@ func (w *Writer) Transact(ctx context.Context, k *kernel.Live, class sched.Class
 type Content struct {
 	File *io.SectionReader
 	Wake int64
-	// Answers has the digests of those that the file holds, by name.
+	// Answers has the digests of those that the file holds, by name. Those of a file that Travels stay whatever their digests.
 	Answers map[string]string
 	// If Key is set, Receipt is recorded under it. MayRepeat is as in cellops.Statement.
 	Key       string
@@ -112,6 +116,9 @@ type Content struct {
 	// Fence is the one that the cell is to have. Travels says that this is a step of a move between fleets, which to the app is no restore or purge.
 	Fence   cellmove.Fence
 	Travels bool
+	// Arrival is for a repair, and is that of the cell's last whole state. HasArrived says that the cell must have one, even if that state has none.
+	Arrival    *uint64
+	HasArrived bool
 	// SparesMoved has Transact do nothing to a cell that has moved to another fleet, which it would refuse.
 	SparesMoved bool
 	// Purge, unless empty, is that of a deletion. answer, if set, is that of the request which deletes its own cell.
@@ -169,7 +176,7 @@ func hasHadLoad(c *kernel.Call, key string) bool {
 // Apply has a transaction replace its cell. It commits only what differs from present, if that is set and has the cell's bytes.
 // The records of the cell's recent requests stay, or a repeat would run one of them again. So does what it has had by mail.
 func (w *Writer) Apply(c *kernel.Call, o Content, present io.ReaderAt) (err error) {
-	if !o.Repairs { // A repair looks for the fence in the cell's last whole state.
+	if !o.Repairs { // A repair has the fence from the cell's sign.
 		if err := w.checkHiddenFence(c); err != nil {
 			return err
 		}
@@ -185,7 +192,7 @@ func (w *Writer) Apply(c *kernel.Call, o Content, present io.ReaderAt) (err erro
 	if b.Fence = o.Fence; deletes && o.Fence.Phase != "" { // It refuses every repeat.
 		b.Answers, b.Mail = nil, maildb.Correspondence{}
 	}
-	b.Restore = cmp.Or(o.Restore, b.Restore)
+	b.Restore, b.Arrival = cmp.Or(o.Restore, b.Restore), arrivalFor(c, o)
 	if o.Mark != (cellops.Mark{}) {
 		var unread error
 		b.Marks, unread = answerdb.Of(c.DB).MarksToInherit() // As in HasTakenEffect.

@@ -26,7 +26,7 @@ func records(c *kernel.Call, next Content) (answers []answerdb.Answer, whole boo
 	// retriable is how much longer a gateway may retry the request of a key that a purge keeps.
 	var retriable time.Duration
 	err := answerdb.Of(c.DB).Newest(answerdb.Moment{Age: c.View.BeganAge, Commit: c.View.Info().Commit}, func(old answerdb.Answer) {
-		if sum, ok := next.Answers[string(old.ID)]; ok && sum == reply.Digest(old.Record) {
+		if sum, ok := next.Answers[string(old.ID)]; ok && (next.Travels || sum == reply.Digest(old.Record)) {
 			return
 		}
 		old.ID = bytes.Clone(old.ID)

@@ -286,8 +286,14 @@ func (p *Purger) noteLastPurge(ctx context.Context, cell string, second int64) e
 
 // unmark follows the erasure of a cell's past, and returns the standing that it then has.
 func (p *Purger) unmark(ctx context.Context, in purge.Intent) (standing, error) {
+	if err := purge.NoteErased(ctx, p.Store, in.ID); err != nil {
+		return 0, err
+	}
 	found, err := kernel.Transact(ctx, p.kernel, sched.Due, in.Cell, kernel.Job[standing]{Run: func(c *kernel.Call) (standing, error) {
 		p.erasuresOf(c.Cell).Add(1)
+		if c.IsFrozen() { // Its mark stays until its move ends, and holds up no other purge.
+			return lingering, nil
+		}
 		c.StaysEmpty = kernel.IsEmpty(c.View.Info())
 		if err := purgedb.Of(c.DB).Remove(string(in.ID)); err != nil {
 			return 0, err

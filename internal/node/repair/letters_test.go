@@ -63,3 +63,24 @@ func TestTheLettersThatARepairHasCostAreNamed(t *testing.T) {
 		wantLetters(w, letters.Subjects{Cells: []cellops.CellID{cellops.IDOf("a"), cellops.IDOf("c")}}, func() {})
 	})
 }
+
+func TestNoLetterIsCalledMissingOrExtraBecauseACellHasMoved(t *testing.T) {
+	InWorld(t, Mailer(nil), func(t *testing.T, w *World) {
+		east, west := MoveEnd{World: w, Name: "east", Cell: "a"}, MoveEnd{World: w.Elsewhere(), Name: "west", Cell: "a"}
+		w.Expect(w.Mailing("a", "b 1"), "200")
+		w.Expect(w.Mailing("b", "a 1"), "200")
+		west.Expect(west.Mailing("b", "c 1"), "200")
+		restart(w, func(string) {})
+		time.Sleep(time.Minute)
+		Check(east.MoveTo(west).Run(t.Context()))
+		wantLetters(w, everyCell, func() {})
+		wantLetters(west.World, everyCell, func() {})
+
+		Check(west.MoveTo(east).Run(t.Context()))
+		wantLetters(w, everyCell, func() {})
+		claims := Must(w.Settler.Claims(t.Context(), letters.ClaimsOrder{Range: keyspace.Root, Subjects: everyCell})).Claims
+		if len(claims) != 2 {
+			t.Errorf("once the cell is back, its letters are compared again, but the claims are %+v", claims)
+		}
+	})
+}

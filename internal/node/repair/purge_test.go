@@ -2,6 +2,7 @@ package repair_test
 
 import (
 	"bytes"
+	"fmt"
 	"slices"
 	"strings"
 	"testing"
@@ -122,4 +123,31 @@ func TestARepairBringsBackNoCellThatIsKnownToBeDeleted(t *testing.T) {
 		}
 		w.Expect(w.Request("a", "/"), "200 n=1.")
 	})
+}
+
+func TestARepairKeepsALifeThatBeganOnceAPurgeHadErasedThePast(t *testing.T) {
+	for _, purges := range []int{1, 2} {
+		t.Run(fmt.Sprint(purges), func(t *testing.T) {
+			InWorld(t, Closable(), func(t *testing.T, w *World) {
+				w.Confide("a", markers.New())
+				beginPurge(w, "a")
+				if !Must(w.Purger.ErasePurged(t.Context(), w.Intents()))[0].Lingers {
+					t.Fatal("the name does not linger, so the purge's time is noted")
+				}
+				if purges == 2 {
+					beginPurge(w, "a")
+				}
+				w.Expect(w.Script("a", `INSERT INTO t (v) VALUES ('newcomer')`), "200")
+				restart(w, func(string) {})
+				w.Expect(w.Script("a", `INSERT INTO t (v) VALUES ('later')`), "200")
+				restart(w, corruptCell(w, "a"))
+				wantDamaged(w, "a")
+				if got := repair(w, time.Time{}, nil); got != "[a:left]" {
+					t.Errorf("the repair says %s", got)
+				}
+				finishPurges(w)
+				w.Expect(w.Script("a", `SELECT v FROM t`), "200 newcomer.")
+			})
+		})
+	}
 }

@@ -1,6 +1,7 @@
 package repair
 
 import (
+	"cmp"
 	"context"
 	"math"
 	"slices"
@@ -35,9 +36,10 @@ func (s *Server) withPurges(ctx context.Context, loss damage.Loss) (damage.Loss,
 			continue
 		}
 		last, err := purge.Last(ctx, store, cellops.IDOf(in.Cell).Check)
-		if err != nil {
+		erased, unread := purge.HasErased(ctx, store, in.ID)
+		if err := cmp.Or(err, unread); err != nil {
 			return loss, nil, err
-		} else if purge.IsErased(last) {
+		} else if erased || purge.IsErased(last) {
 			continue
 		}
 		if !listed {
@@ -62,7 +64,7 @@ func (j *job) keepPurging(ctx context.Context, c *damage.Cell) error {
 		}
 	}
 	c.Left = time.Time{}
-	return j.overwrite(ctx, c.Name, overwrite.Content{File: overwrite.NoFile(), Purge: purge.ID(ids[0])})
+	return j.overwrite(ctx, c.Name, overwrite.Content{File: overwrite.NoFile(), Purge: purge.ID(ids[0])}, damage.Age{})
 }
 
 // marksOf finds none in a file that is no sound database.

@@ -19,6 +19,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"sluice.dev/sluice/internal/base/record"
 	"sluice.dev/sluice/internal/base/rpc"
 	"sluice.dev/sluice/internal/engine"
 	"sluice.dev/sluice/internal/node/backup"
@@ -106,6 +107,9 @@ func (s *Server) Loss(ctx context.Context, span keyspace.Range) (damage.Loss, er
 	if err == nil {
 		loss, _, err = s.withPurges(ctx, loss)
 	}
+	if err == nil {
+		loss, _, err = s.withSigns(ctx, loss)
+	}
 	return loss, err
 }
 
@@ -118,6 +122,9 @@ type job struct {
 	fromBackup map[string]bool
 	// purges has the IDs of those that have yet to erase their cells.
 	purges map[string][]string
+	signs  cellmove.Signs
+	// backupFences has those of the cells that the backup knows to have moved, where the backup is newer than what is left.
+	backupFences map[string]cellmove.Fence
 }
 
 // Repair gives up what a range has lost, and returns that. Parcels has a backup's cells, or none.
@@ -136,8 +143,11 @@ func (s *Server) Repair(ctx context.Context, span keyspace.Range, terms damage.T
 	if err := s.checkHold(begun.Loss(), terms.Hold); err != nil {
 		return damage.Loss{}, err
 	}
-	j := &job{Server: s, Repair: begun, fromBackup: map[string]bool{}}
+	j := &job{Server: s, Repair: begun, fromBackup: map[string]bool{}, backupFences: map[string]cellmove.Fence{}}
 	if j.loss, j.purges, err = s.withPurges(ctx, begun.Loss()); err != nil {
+		return damage.Loss{}, err
+	}
+	if j.loss, j.signs, err = s.withSigns(ctx, j.loss); err != nil {
 		return damage.Loss{}, err
 	}
 	defer s.holds.Silence(namesOf(j.loss))()
@@ -157,6 +167,9 @@ func (s *Server) Repair(ctx context.Context, span keyspace.Range, terms damage.T
 		}
 	}
 	if err := rest.Wait(); err != nil {
+		return damage.Loss{}, err
+	}
+	if err := j.placeUnlisted(ctx); err != nil {
 		return damage.Loss{}, err
 	}
 	s.holds.Release(span)
@@ -195,6 +208,9 @@ func (j *job) wants(ctx context.Context, p cellops.Parcel, asOf int64) (bool, er
 func (j *job) offer(ctx context.Context, p cellops.Parcel, next func() (cellops.Chunk, error), asOf int64) error {
 	ctx, release := context.WithCancel(ctx)
 	defer release()
+	if p.IsDeleted() {
+		return j.noteFence(p, asOf)
+	}
 	if wanted, err := j.wants(ctx, p, asOf); !wanted || err != nil || p.Bytes == 0 {
 		return cmp.Or(err, p.Unpack(io.Discard, next))
 	}
@@ -202,17 +218,25 @@ func (j *job) offer(ctx context.Context, p cellops.Parcel, next func() (cellops.
 	if err == nil {
 		err = p.Unpack(file, next)
 	}
-	if err == nil {
-		err = j.putBack(ctx, p, file, asOf)
+	if err != nil {
+		return err
+	}
+	content, err := backup.ContentOf(ctx, j.kernel, p, file, cellops.WriteTerms{AsOf: asOf})
+	if err != nil {
+		return err
+	}
+	if placed, _, err := j.place(ctx, p.Cell, content, ageOf(p, asOf)); err != nil || placed.File.Size() == 0 { // A move has put an end to that state.
+		return err
 	}
 	j.fromBackup[p.Cell] = true
-	return err
+	return j.overwrite(ctx, p.Cell, content, ageOf(p, asOf))
 }
 
 func (j *job) keepWhatIsLeft(ctx context.Context, cell string) error {
 	left, _ := j.Left(cell)
+	age := damage.Age{Second: left.Stamped, Commit: left.Info.Commit}
 	if kernel.IsEmpty(left.Info) {
-		return j.overwrite(ctx, cell, overwrite.Content{File: overwrite.NoFile()})
+		return j.overwrite(ctx, cell, overwrite.Content{File: overwrite.NoFile()}, age)
 	}
 	ctx, release := context.WithCancel(ctx)
 	defer release()
@@ -229,47 +253,35 @@ func (j *job) keepWhatIsLeft(ctx context.Context, cell string) error {
 	} else if err != nil {
 		return fmt.Errorf("cell %q: %w", cell, err)
 	}
-	return j.putBack(ctx, p, file, left.Stamped)
-}
-
-func (j *job) putBack(ctx context.Context, p cellops.Parcel, file celldb.Spool, asOf int64) error {
-	content, err := backup.ContentOf(ctx, j.kernel, p, file, cellops.WriteTerms{AsOf: asOf})
+	content, err := backup.ContentOf(ctx, j.kernel, p, file, cellops.WriteTerms{AsOf: left.Stamped})
 	if err != nil {
 		return err
 	}
-	return j.overwrite(ctx, p.Cell, content)
+	return j.overwrite(ctx, cell, content, age)
 }
 
-func (j *job) overwrite(ctx context.Context, cell string, content overwrite.Content) error {
-	content.Repairs, content.Purges = true, j.purges[cell]
-	fence, err := j.fenceOf(ctx, cell)
-	if err != nil {
-		return err
-	}
-	if content.Fence = fence; fence.Phase == cellmove.Gone {
-		content.File, content.Wake, content.BackupAge = overwrite.NoFile(), 0, 0
-	}
-	// It is called in the cell's turn, so a cell that has been mended and written meanwhile is left alone.
-	objection := func(bool) error {
-		if !j.Awaits(cell) {
-			return errWhole
+// overwrite gives a cell the content that the repair has taken for it, whose state has an age, or none.
+func (j *job) overwrite(ctx context.Context, cell string, taken overwrite.Content, age damage.Age) error {
+	taken.Repairs, taken.Purges = true, j.purges[cell]
+	for {
+		content, sign, err := j.place(ctx, cell, taken, age)
+		if err != nil {
+			return err
 		}
-		return nil
+		// It is called in the cell's turn, so a cell that has been mended and written meanwhile is left alone.
+		objection := func(bool) error {
+			if !j.Awaits(cell) {
+				return errWhole
+			}
+			return sign()
+		}
+		err = command.WhileBusy(ctx, func() error { return j.overwriter.Transact(ctx, j.kernel, sched.Background, cell, content, objection) })
+		if errors.Is(err, errWhole) {
+			return nil
+		} else if !errors.Is(err, record.ErrConflict) {
+			return err
+		}
 	}
-	err = command.WhileBusy(ctx, func() error { return j.overwriter.Transact(ctx, j.kernel, sched.Background, cell, content, objection) })
-	if errors.Is(err, errWhole) {
-		return nil
-	}
-	return err
-}
-
-// fenceOf returns the one that a cell's last whole state has, which the cell keeps whatever it is overwritten with.
-func (j *job) fenceOf(ctx context.Context, cell string) (cellmove.Fence, error) {
-	left, _ := j.Left(cell)
-	if left.Info.Bytes == 0 {
-		return cellmove.Fence{}, nil
-	}
-	return cellfile.FenceOf(ctx, j.kernel.Pool, j.kernel.Engine.Open(ctx, left), left.Info.Bytes)
 }
 
 // outcome is the loss, with the cells that have come from the backup.

@@ -20,13 +20,13 @@ func (rs *Restorer) checkMoves(c *kernel.Call, order CellOrder) error {
 		return err
 	}
 	before, _ := fencedb.Of(c.DB).Arrival() // A damaged cell has none. Any other failure ends the transaction.
-	if before == 0 {
+	if before == nil {
 		return nil
 	}
 	steps, err := rs.kernel.Engine.Steps(c.Context(), c.Cell, cellops.Point{Position: order.To})
 	undone, _ := steps.Since(order.To)
 	if slices.ContainsFunc(undone, func(s cellops.Step) bool {
-		return s.Maker == cellops.ByOperator && s.Impact == cellops.Replaced && s.From <= before && before < s.To
+		return s.Maker == cellops.ByOperator && s.Impact == cellops.Replaced && s.From <= *before && *before < s.To
 	}) {
 		return errBeforeArrival
 	}

@@ -10,14 +10,14 @@ import (
 	"sluice.dev/sluice/internal/protocol/cellops"
 )
 
-// The paths on a node's port. Each call is safe to repeat.
+// The paths on a node's port. Each call is safe to repeat. A node of protocol 7 keeps no Sign, and so has other paths for orders and copies.
 const (
 	// OrderPath takes a Call, and gives a State.
-	OrderPath = "/cells/move/order"
+	OrderPath = "/cells/move/step"
 	// SendPath takes a Call with only a Move, and gives the file of the cell that is Leaving by that.
 	SendPath = "/cells/move/send"
 	// TakePath has such a file as its body, and a Delivery in its query.
-	TakePath = "/cells/move/take"
+	TakePath = "/cells/move/take-copy"
 	// MailPath takes the name of any cell, and gives that of one of the node's in which letters wait for it, or none.
 	MailPath = "/cells/move/mail"
 )

@@ -11,7 +11,9 @@
 //	Clear     Gone            serves
 //
 // The old place alone decides. It takes either Leave or Thaw, and the new place opens only after Leave. So the two never both serve.
-// Each freeze has a new ID, so a copy belongs to one frozen state. The old place keeps its data until the new one serves.
+// Each freeze has a new ID, so a copy belongs to one frozen state. The old place keeps its data until the new one shows that it has opened that copy.
+//
+// Only these steps change where a cell lives. Whatever else replaces a cell's bytes takes the fence from its [Sign].
 //
 // [Order.Apply] has the rules of one cell, and [Run] and [CallOff] give the orders. They begin by looking at both cells, so they can be
 // repeated after any interruption.
@@ -29,7 +31,7 @@ const Header = "Sluice-Moved-To"
 // Place is a fleet.
 type Place struct {
 	Fleet string `json:"fleet"`
-	// ID tells it from all other fleets, of any cluster.
+	// ID tells it from all other fleets, of any cluster, and from its forks.
 	ID string `json:"id"`
 	// URL is where its clients reach it, if that is known.
 	URL string `json:"url,omitempty"`
@@ -57,6 +59,8 @@ type Fence struct {
 	Move  string `json:"move,omitempty"`
 	// Other is where the cell goes, or where an Arriving one comes from.
 	Other Place `json:"other,omitzero"`
+	// From is the ID of the place that froze a Leaving cell. A fork of that place has the fence too, and must not decide the move.
+	From string `json:"from,omitempty"`
 	// Age is that of a Leaving cell at its freeze. Its idempotency keys expire by that.
 	Age time.Duration `json:"age,omitempty"`
 	// Earlier is the fence that an Arriving cell has replaced, if any. It comes back if the move is called off.
@@ -70,6 +74,17 @@ func (f Fence) IsFrozen() bool { return f.Phase != "" && f.Phase != Gone }
 func (f Fence) HasMoved() bool { return f.Phase == Left || f.Phase == Gone }
 
 func (f Fence) is(phase Phase, move string) bool { return f.Phase == phase && f.Move == move }
+
+// Same reports whether two fences are one phase of one move, or both none.
+func (f Fence) Same(other Fence) bool { return f.is(other.Phase, other.Move) }
+
+// displaced returns the fence that an Arriving cell has once its copy is gone.
+func (f Fence) displaced() Fence {
+	if f.Earlier == nil {
+		return Fence{}
+	}
+	return *f.Earlier
+}
 
 // String is for clients too.
 func (f Fence) String() string {
@@ -89,7 +104,15 @@ type State struct {
 	Fence Fence `json:"fence,omitzero"`
 	// Bytes is zero if the cell has no data.
 	Bytes int64 `json:"bytes"`
+	// HasPast says that the name is a deleted cell's, which a restore could bring back.
+	HasPast bool `json:"hasPast,omitempty"`
+	// Arrived and Turn are as in the cell's Sign.
+	Arrived string `json:"arrived,omitempty"`
+	Turn    uint64 `json:"turn,omitempty"`
 }
 
-// IsVacant reports whether a cell may arrive in this one's place.
-func (s State) IsVacant() bool { return s.Bytes == 0 && !s.Fence.IsFrozen() }
+// IsBlank reports whether the cell has neither data nor a fence.
+func (s State) IsBlank() bool { return s.Bytes == 0 && s.Fence.Phase == "" }
+
+// IsVacant reports whether a cell may arrive in this one's place. To call its move off purges the name, with all of its past.
+func (s State) IsVacant() bool { return s.Bytes == 0 && !s.HasPast && !s.Fence.IsFrozen() }

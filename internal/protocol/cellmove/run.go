@@ -35,6 +35,9 @@ func (m Move) Run(ctx context.Context) error {
 	if f := here.Fence; f.Phase == Arriving || f.Phase != "" && f.Other.ID != m.To.Place().ID {
 		return errors.New(f.String())
 	}
+	if from := here.Fence.From; from != "" && from != m.From.Place().ID {
+		return errors.New("the cell was frozen before its cluster was forked, so only the original can move it: --cancel has it serve here")
+	}
 	if here.Fence.Phase == "" {
 		if here, err = m.begin(ctx, here, there); err != nil {
 			return err
@@ -52,10 +55,11 @@ func (m Move) Run(ctx context.Context) error {
 	if there, err = m.To.Do(ctx, Order{Step: Open, Move: move}); err != nil {
 		return UnfinishedError{err}
 	}
-	if here.Fence.Phase != Gone && there == (State{}) {
-		return errors.New("the cell has left, but is empty at the new place, so the old place keeps its data: export that if it is needed, and end the move with --forget")
+	if here.Fence.Phase != Gone && there.Arrived != move {
+		return errors.New("the cell has left, but the new place has lost its copy or has damage there, so the old place keeps its data: " +
+			"mend that and run this again, or export the cell from the old place and end the move with --forget")
 	}
-	if _, err := m.From.Do(ctx, Order{Step: Clear, Move: move}); err != nil {
+	if _, err := m.From.Do(ctx, Order{Step: Clear, Move: move, Arrived: there.Arrived}); err != nil {
 		return UnfinishedError{err}
 	}
 	return nil
@@ -72,7 +76,7 @@ func (m Move) look(ctx context.Context) (here, there State, err error) {
 	}
 	switch copied := there.Fence; {
 	case copied.Phase != Arriving || copied.Other.ID != m.From.Place().ID || copied.Move == here.Fence.Move:
-	case here == (State{}):
+	case here.IsBlank():
 		err = errors.New("the cell is empty, and the new place has what may be its only copy: export that if it is needed, and remove it there with --forget")
 	default:
 		there, err = m.To.Do(ctx, Order{Step: Discard, Move: copied.Move})
@@ -90,7 +94,7 @@ func (m Move) begin(ctx context.Context, here, there State) (State, error) {
 	if err := m.Check(ctx); err != nil {
 		return here, err
 	}
-	here, err := m.From.Do(ctx, Order{Step: Freeze, To: m.To.Place()})
+	here, err := m.From.Do(ctx, Order{Step: Freeze, From: m.From.Place().ID, To: m.To.Place(), Turn: here.Turn})
 	if err != nil {
 		return here, m.retreat(ctx, err)
 	}
@@ -100,14 +104,14 @@ func (m Move) begin(ctx context.Context, here, there State) (State, error) {
 // copy returns once the new place has saved the frozen cell.
 func (m Move) copy(ctx context.Context, here, there State) error {
 	move := here.Fence.Move
-	if there.Fence.is(Arriving, move) {
+	if there.has(move) {
 		return nil
 	}
 	if err := m.Carry(ctx, Copy{Move: move, From: m.From.Place(), Bytes: here.Bytes}); err != nil {
 		return err
 	}
 	there, err := m.To.Do(ctx, Order{Step: Look})
-	if err == nil && !there.Fence.is(Arriving, move) {
+	if err == nil && !there.has(move) {
 		err = errors.New("the new place no longer has the copy")
 	}
 	return err
@@ -127,9 +131,12 @@ func (m Move) retreat(ctx context.Context, failure error) error {
 // CallOff has a cell that is Leaving serve again, and needs nothing of the new place. [Move.Tidy] may follow.
 func CallOff(ctx context.Context, from End) error { return thaw(ctx, from, "") }
 
-// thaw leaves alone a move to another fleet than to, unless that is empty.
+// thaw leaves alone a move to another fleet than to, unless that is empty. Its order also goes to a cell that is not frozen, whose Freeze may yet come.
 func thaw(ctx context.Context, from End, to string) error {
 	here, err := from.Do(ctx, Order{Step: Look})
+	if err == nil && here.Fence.Phase == "" {
+		here, err = from.Do(ctx, Order{Step: Thaw})
+	}
 	switch f := here.Fence; {
 	case err != nil:
 		return err

@@ -122,6 +122,8 @@ type ReportOrder struct {
 	RewriteLeases bool `json:"rewriteLeases,omitempty"`
 	// FeedURL, unless nil, is where the node is to send entries. If it is empty, they are dropped.
 	FeedURL *string `json:"feedUrl,omitempty"`
+	// LeastEpoch goes with FeedURL. A cell whose last entry is of a lower epoch begins a new one, with a gap.
+	LeastEpoch int64 `json:"leastEpoch,omitempty"`
 	// Atlas, unless nil, has the routes of all the fleet's ranges. See package routes.
 	Atlas []byte `json:"atlas,omitempty"`
 	// Restores, unless nil, says which are under way.

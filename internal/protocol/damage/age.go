@@ -14,3 +14,9 @@ type Age struct {
 func BackupIsNewer(began int64, copied, left Age) bool {
 	return left.Second < began || left.Second <= max(began, copied.Second) && left.Commit < copied.Commit
 }
+
+// IsOrderInDoubt is for a backup whose beginning is by another machine's clock, and whose copies have no times.
+// It reports whether that beginning and the commits' numbers disagree on which state is the newer.
+func IsOrderInDoubt(began int64, copied, left Age) bool {
+	return copied.Commit != left.Commit && BackupIsNewer(began, copied, left) != (copied.Commit > left.Commit)
+}

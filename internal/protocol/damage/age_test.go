@@ -22,3 +22,22 @@ func TestWhichOfABackupAndWhatIsLeftIsNewer(t *testing.T) {
 		}
 	}
 }
+
+func TestTheOrderIsInDoubtIfAnOldBackupsTimeAndItsCommitsDisagree(t *testing.T) {
+	left := Age{Second: 100, Commit: 5}
+	for name, c := range map[string]struct {
+		began  int64
+		commit uint64
+		doubt  bool
+	}{
+		"it began later, and has more":   {110, 7, false},
+		"it began earlier, and has less": {90, 3, false},
+		"it has the same commit":         {110, 5, false},
+		"it read the cell long after":    {90, 7, true},
+		"its machine's clock ran ahead":  {3700, 3, true},
+	} {
+		if got := IsOrderInDoubt(c.began, Age{Commit: c.commit}, left); got != c.doubt {
+			t.Errorf("%s: got %t", name, got)
+		}
+	}
+}

@@ -24,6 +24,9 @@ type Fleet struct {
 	// ID is never reused. It names the fleet's data prefix and credentials. It is
 	// empty if there is no such fleet.
 	ID string `json:"id,omitempty"`
+	// Fork is set in a fork of the fleet's store, and is new in each. Losses counts the times that the store was taken as it is, though it may have lacked writes.
+	Fork   string `json:"fork,omitempty"`
+	Losses int    `json:"losses,omitempty"`
 	// Name is NAME.PARENT for a preview, and Parent is set for nothing else.
 	Name   string `json:"name"`
 	Parent string `json:"parent,omitempty"`

@@ -19,6 +19,8 @@ type Progress struct {
 	EpochOf4 oldEpoch `json:"epoch"`
 	EpochOf5 oldEpoch `json:"leaderEpoch"`
 	EpochOf6 oldEpoch `json:"lastLeader"`
+	// Loss dates the last of the fleet's Losses.
+	Loss DatedLoss `json:"loss,omitzero"`
 	// Provisioned is set before any node starts. From then on a missing lease is lost data.
 	Provisioned bool `json:"provisioned,omitempty"`
 	// Size is the number of nodes that the fleet is meant to have.

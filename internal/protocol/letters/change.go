@@ -41,6 +41,10 @@ type Ledger struct {
 	Senders map[Check]cellops.CellID
 	// Memories says how far back each in Had reaches.
 	Memories map[Check]Memory
+	// Abroad has the runs that the cell has sent or had in another fleet, by their origins, each with that fleet's ID.
+	Abroad map[int64]string
+	// IsAway says that the cell has left for another fleet, or is only a copy that has yet to serve in this one.
+	IsAway bool
 }
 
 // Memory dates what a state has had from one sender. A cell forgets its oldest spans, so two states may differ in those although both have had them.
@@ -63,7 +67,10 @@ func (m Memory) forgottenBy(other Memory) (old Spans) {
 
 // NewLedger returns that of a cell which has no mail.
 func NewLedger() Ledger {
-	return Ledger{map[cellops.CellID]Sent{}, map[cellops.CellID]string{}, map[Check]Had{}, map[Check]cellops.CellID{}, map[Check]Memory{}}
+	return Ledger{
+		Sent: map[cellops.CellID]Sent{}, Names: map[cellops.CellID]string{}, Had: map[Check]Had{},
+		Senders: map[Check]cellops.CellID{}, Memories: map[Check]Memory{}, Abroad: map[int64]string{},
+	}
 }
 
 // SenderChange says that a restore changes what a cell has sent to one recipient, or what of that still waits.

@@ -46,7 +46,7 @@ type Claim struct {
 	Had       Spans `json:"had,omitempty"`
 }
 
-// Claims returns those of a witness that has this ledger. Untracked letters cannot be compared.
+// Claims returns those of a witness that has this ledger. Untracked letters cannot be compared, and nor can those of another fleet.
 func (l Ledger) Claims(witness End, isSubject func(cellops.CellID) bool) (claims []Claim) {
 	others := map[cellops.CellID]bool{}
 	for id := range l.Sent {
@@ -55,8 +55,11 @@ func (l Ledger) Claims(witness End, isSubject func(cellops.CellID) bool) (claims
 	for _, id := range l.Senders {
 		others[id] = true
 	}
+	ofThisFleet := func(all Spans) Spans {
+		return slices.DeleteFunc(slices.Clone(all), func(s Span) bool { return l.Abroad[s.Origin] != "" })
+	}
 	for id := range others {
-		c := Claim{witness, id, l.Sent[id].Path.Minus(l.Sent[id].Waiting), l.Had[id.Check].Letters.Tracked()}
+		c := Claim{witness, id, ofThisFleet(l.Sent[id].Path.Minus(l.Sent[id].Waiting)), ofThisFleet(l.Had[id.Check].Letters.Tracked())}
 		if isSubject(id) && len(c.Delivered)+len(c.Had) > 0 {
 			claims = append(claims, c)
 		}
@@ -66,7 +69,11 @@ func (l Ledger) Claims(witness End, isSubject func(cellops.CellID) bool) (claims
 }
 
 // Breaks returns the letters of a claim that the subject has no record of, unless they are older than all that it remembers.
+// A subject that has moved has taken its records along.
 func (c Claim) Breaks(name string, subject Ledger) []Break {
+	if subject.IsAway {
+		return nil
+	}
 	end, had := End{Cell: c.Subject, Name: name}, subject.Had[c.Witness.Cell.Check]
 	missing := c.Delivered.Minus(had.Letters)
 	if oldest, found := had.Letters.Tracked().Lowest(); found && had.Forgets {

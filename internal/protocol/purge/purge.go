@@ -24,6 +24,7 @@ import (
 const (
 	intentsPrefix  = "purges/"
 	receiptsPrefix = "purged/"
+	erasedPrefix   = "purge-erased/"
 	// maxIntentBytes has room for any name, however it is escaped. A preview may store anything.
 	maxIntentBytes = 4 << 10
 	// mostForeign is how many keys that are no intents a listing passes over. Only a hostile preview has any.
@@ -94,6 +95,17 @@ func exists(ctx context.Context, s record.Store, key string) (bool, error) {
 		return false, nil
 	}
 	return err == nil, err
+}
+
+// NoteErased says that a purge has erased its cell's past, so that all which the name has from now on is a later cell's.
+// It must come before the cell loses that purge's mark.
+func NoteErased(ctx context.Context, s record.Store, id ID) error {
+	return create(ctx, s, erasedPrefix+string(id), true)
+}
+
+// HasErased reports whether NoteErased was called for a purge whose intent is still stored.
+func HasErased(ctx context.Context, s record.Store, id ID) (bool, error) {
+	return exists(ctx, s, erasedPrefix+string(id))
 }
 
 // receipt says that a purge has done its work.
@@ -197,5 +209,9 @@ func Finish(ctx context.Context, s record.Store, done []Intent, now time.Time) e
 	if err := writes.Wait(); err != nil {
 		return err
 	}
-	return s.Delete(ctx, keys)
+	var notes []string
+	for _, in := range done {
+		notes = append(notes, erasedPrefix+string(in.ID))
+	}
+	return s.Delete(ctx, append(notes, keys...))
 }

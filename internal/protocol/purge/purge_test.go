@@ -79,7 +79,7 @@ func (b *cutShort) Delete(ctx context.Context, keys ...string) error {
 
 // The leader dies after each of the requests that end two purges of one cell, and then the next leader takes over.
 func TestNoPurgeIsDoneWhileAnotherThatEndsWithItHasTheName(t *testing.T) {
-	for requests := range int32(5) {
+	for requests := range int32(7) {
 		ctx, s := t.Context(), cappedStore()
 		intents := []Intent{{NewID(), "alice"}, {NewID(), "alice"}}
 		countDone := func() (count int) {
@@ -98,7 +98,7 @@ func TestNoPurgeIsDoneWhileAnotherThatEndsWithItHasTheName(t *testing.T) {
 		life, die := context.WithCancel(ctx)
 		dying := &cutShort{Bucket: s.Bucket, die: die}
 		dying.left.Store(requests)
-		if cut := Finish(life, record.Store{Bucket: dying, Clock: s.Clock}, intents, time.Now()); err != nil || (cut == nil) != (requests == 4) {
+		if cut := Finish(life, record.Store{Bucket: dying, Clock: s.Clock}, intents, time.Now()); err != nil || (cut == nil) != (requests == 6) {
 			t.Fatal(err, cut)
 		}
 		countDone()

@@ -20,3 +20,8 @@ func (tb Table) Rebase(was time.Duration, now Moment) error {
 			c.Run(`UPDATE _sluice_requests SET slot = -1 - slot`, nil))
 	})
 }
+
+// Clear is for a file that leaves its fleet without its answers.
+func (tb Table) Clear() error {
+	return tb.db.Read(Tables, func(c celldb.SQL) error { return c.Run(`DELETE FROM _sluice_requests`, nil) })
+}

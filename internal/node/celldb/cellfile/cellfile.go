@@ -16,6 +16,7 @@ import (
 	"sluice.dev/sluice/internal/node/celldb/socketdb"
 	"sluice.dev/sluice/internal/node/celldb/taskdb"
 	"sluice.dev/sluice/internal/node/celldb/timerdb"
+	"sluice.dev/sluice/internal/protocol/cellmove"
 	"sluice.dev/sluice/internal/protocol/cellops"
 	"sluice.dev/sluice/internal/protocol/feed"
 )
@@ -82,8 +83,22 @@ func Import(ctx context.Context, p *celldb.Pool, file celldb.Spool, size int64, 
 }
 
 // Shed makes a copy of a cell's file fit for a backup, and returns its new size.
+// A cell that another fleet may serve keeps its fence. One that is only Leaving is still this fleet's.
 func Shed(ctx context.Context, p *celldb.Pool, file celldb.Spool, size int64) (int64, error) {
-	return p.Shed(ctx, file, size, unshed, func(s *celldb.Session) error { return maildb.OutboxOf(s).DropDelivered() })
+	fence, err := FenceOf(ctx, p, file, size)
+	if err != nil {
+		return 0, err
+	}
+	keepsFence, kept := fence.Phase == cellmove.Left || fence.Phase == cellmove.Arriving, unshed
+	if keepsFence { // The fence is reached through the table of answers, which stays empty.
+		kept = append(slices.Clip(kept), celldb.FenceTable, answerdb.Tables.Name)
+	}
+	return p.Shed(ctx, file, size, kept, func(s *celldb.Session) (err error) {
+		if keepsFence {
+			err = answerdb.Of(s).Clear()
+		}
+		return cmp.Or(err, maildb.OutboxOf(s).DropDelivered())
+	})
 }
 
 // ShedForRepair is Shed for a copy that goes back into its own cell. It keeps the delivered letters, which their recipients may have lost.

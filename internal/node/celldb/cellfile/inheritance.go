@@ -33,6 +33,8 @@ type Inheritance struct {
 	HoldRuns string
 	// Fence takes the place of any that the file has.
 	Fence cellmove.Fence
+	// Arrival, unless nil, is for fencedb.Records.NoteArrival. A deleted cell needs no remnant for it.
+	Arrival *uint64
 }
 
 // IsEmpty reports whether a cell that is deleted needs no remnant for b.
@@ -66,6 +68,14 @@ func WithInheritance(ctx context.Context, p *celldb.Pool, file *io.SectionReader
 		}
 		if err := maildb.InboxOf(s).Inherit(b.Mail, p.Calendar.Now()); err != nil {
 			return err
+		}
+		if err := maildb.InboxOf(s).LowerAges(now.Age); err != nil {
+			return err
+		}
+		if b.Arrival != nil {
+			if err := fencedb.Of(s).NoteArrival(*b.Arrival); err != nil {
+				return err
+			}
 		}
 		if err := fencedb.Of(s).SetFence(b.Fence); err != nil {
 			return err

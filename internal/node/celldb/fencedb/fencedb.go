@@ -1,5 +1,5 @@
 // Package fencedb has what a cell records of a move to or from another fleet: its fence, and the commit in which it last arrived.
-// Neither is in an export or in a backup's file.
+// Neither is in an export. A backup's file has only the fence of a cell that is Left or Arriving.
 package fencedb
 
 import (
@@ -70,13 +70,14 @@ func (r Records) put(t celldb.Tables, value any) error {
 // NoteArrival says that the cell serves in this fleet from the commit after this one.
 func (r Records) NoteArrival(previous uint64) error { return r.put(arrival, int64(previous)) }
 
-// Arrival returns what NoteArrival was given, or zero.
-func (r Records) Arrival() (previous uint64, _ error) {
+// Arrival returns what NoteArrival was given, or nil.
+func (r Records) Arrival() (previous *uint64, _ error) {
 	err := r.db.Read(anyCell, func(c celldb.SQL) error {
 		return c.IfTable(arrival.Name, func() error {
-			number, err := c.Number(`SELECT previous_commit FROM ` + arrival.Name)
-			previous = uint64(number)
-			return err
+			return c.Run(`SELECT previous_commit FROM `+arrival.Name, func(row *sqlite3.Stmt) bool {
+				previous = new(uint64(row.ColumnInt64(0)))
+				return false
+			})
 		})
 	})
 	return previous, err

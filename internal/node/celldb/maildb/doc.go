@@ -3,4 +3,4 @@
 package maildb
 
 // TableNames lists all of the package's tables. They have a meaning in a backup, which has all cells of a fleet, and none in an export.
-var TableNames = []string{OutboxTables.Name, "_sluice_recipients", sentTable, InboxTables.Name, hadTable}
+var TableNames = []string{OutboxTables.Name, "_sluice_recipients", sentTable, InboxTables.Name, hadTable, abroad.Name}

@@ -70,6 +70,8 @@ type Correspondence struct {
 	had     map[cellops.CellID][]hadRow
 	// ids has the senders' IDs, by their keys.
 	ids map[string]cellops.CellID
+	// abroad is as in letters.Ledger.
+	abroad map[int64]string
 }
 
 type sender struct {
@@ -106,11 +108,11 @@ func (m Correspondence) openSender(from sender) (_ cellops.CellID, isOpen bool) 
 
 // Correspondence leaves out the runs that have been silent since the given age, unless they are open.
 func (in Inbox) Correspondence(since time.Duration) (m Correspondence, err error) {
-	m.had, m.ids = map[cellops.CellID][]hadRow{}, map[string]cellops.CellID{}
+	m.had, m.ids, m.abroad = map[cellops.CellID][]hadRow{}, map[string]cellops.CellID{}, map[int64]string{}
 	err = in.db.Read(InboxTables, func(c celldb.SQL) error {
 		had := map[cellops.CellID][]hadRow{}
 		err := eachHad(c, func(id cellops.CellID, row hadRow) { had[id], m.ids[keyOf(id)] = append(had[id], row), id })
-		return errors.Join(err, c.Run(`SELECT name, origin, seq, changed, replaced FROM _sluice_senders`, func(row *sqlite3.Stmt) bool {
+		return errors.Join(err, readAbroad(c, m.abroad), c.Run(`SELECT name, origin, seq, changed, replaced FROM _sluice_senders`, func(row *sqlite3.Stmt) bool {
 			from := sender{row.ColumnText(0), Postmark{row.ColumnInt64(1), row.ColumnInt64(2)}, row.ColumnInt64(3), row.ColumnBool(4)}
 			if _, isOpen := m.openSender(from); !isOpen && from.changed < second(since) {
 				return true
@@ -133,20 +135,39 @@ func (in Inbox) CloseRun(run OpenRun, heard time.Duration) error {
 	})
 }
 
-// Inherit adds m's senders to the session's own. What the file has sent stays as it is, but its runs end.
+// Rebase is for a file that comes from another fleet, whose ages mean nothing here. Each run has been silent for as long as it had at the age was.
+func (in Inbox) Rebase(was, now time.Duration) error {
+	return in.db.Read(InboxTables, func(c celldb.SQL) error {
+		return c.Run(`UPDATE _sluice_senders SET changed = changed + ?`, nil, second(now)+1-second(was))
+	})
+}
+
+// LowerAges has no run last heard later than now, as one would be that was recorded in an older fleet.
+func (in Inbox) LowerAges(now time.Duration) error {
+	return in.db.Read(InboxTables, func(c celldb.SQL) error {
+		return c.Run(`UPDATE _sluice_senders SET changed = ?1 WHERE changed > ?1`, nil, second(now))
+	})
+}
+
+// Inherit adds m's senders to the session's own, but for the runs of which the file has had more. What the file has sent stays as it is, but its runs end.
 func (in Inbox) Inherit(m Correspondence, now time.Time) error {
 	if err := errors.Join(OutboxOf(in.db).endRuns(), in.keepSpans(now)); err != nil || !m.HasSenders() {
 		return err
 	}
 	return in.db.Write(InboxTables, func(c celldb.SQL) error {
-		err := c.Require(celldb.Tables{Name: hadTable, Create: createHad})
+		err := errors.Join(c.Require(celldb.Tables{Name: hadTable, Create: createHad}), inheritAbroad(c, m.abroad))
 		for i := 0; i < len(m.senders) && err == nil; i++ {
 			from := m.senders[i]
-			err = c.Run(putSender, nil, from.name, from.Origin, from.Seq, from.changed, from.replaced)
+			err = c.Run(`INSERT INTO _sluice_senders VALUES (?, ?, ?, ?, ?) ON CONFLICT DO UPDATE
+				SET seq = excluded.seq, changed = excluded.changed, replaced = excluded.replaced WHERE excluded.seq >= seq`,
+				nil, from.name, from.Origin, from.Seq, from.changed, from.replaced)
 		}
 		for id, rows := range m.had {
 			for i := 0; i < len(rows) && err == nil; i++ {
-				err = rows[i].put(c, idBytes(id))
+				row := rows[i]
+				err = c.Run(`INSERT INTO _sluice_had VALUES (?, ?, ?, ?, ?, ?) ON CONFLICT DO UPDATE
+					SET last = excluded.last, begun = excluded.begun, inferred = excluded.inferred WHERE excluded.last >= last`,
+					nil, idBytes(id), row.Origin, row.First, row.Last, row.begun, row.inferred)
 			}
 		}
 		return err

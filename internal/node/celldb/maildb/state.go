@@ -9,6 +9,8 @@ import (
 	"github.com/ncruces/go-sqlite3"
 
 	"sluice.dev/sluice/internal/node/celldb"
+	"sluice.dev/sluice/internal/node/celldb/fencedb"
+	"sluice.dev/sluice/internal/protocol/cellmove"
 	"sluice.dev/sluice/internal/protocol/cellops"
 	"sluice.dev/sluice/internal/protocol/keyspace"
 	"sluice.dev/sluice/internal/protocol/letters"
@@ -17,9 +19,11 @@ import (
 // LedgerOf returns all that the cell has sent and had. age is the cell's at now.
 func LedgerOf(db *celldb.Session, age time.Duration, now time.Time) (letters.Ledger, error) {
 	l := letters.NewLedger()
-	err := errors.Join(
-		db.Read(OutboxTables, func(c celldb.SQL) error { return readSent(c, &l) }),
-		db.Read(InboxTables, func(c celldb.SQL) error { return readHad(c, &l, birth(age, now)) }))
+	fence, err := fencedb.Of(db).Fence()
+	l.IsAway = fence.HasMoved() || fence.Phase == cellmove.Arriving
+	err = errors.Join(err,
+		db.Read(OutboxTables, func(c celldb.SQL) error { return errors.Join(readSent(c, &l), readAbroad(c, l.Abroad)) }),
+		db.Read(InboxTables, func(c celldb.SQL) error { return errors.Join(readHad(c, &l, birth(age, now)), readAbroad(c, l.Abroad)) }))
 	return l, err
 }
 

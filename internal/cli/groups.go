@@ -43,7 +43,7 @@ func groupState(g fleet.GroupStatus) string {
 	} else if g.Hold != nil {
 		state = "held until " + localTime(g.Hold.Until) + textIf(g.Hold.By != "", " by "+g.Hold.By)
 	}
-	state += textIf(g.HoldAwaits != "", "; not in force while "+g.HoldAwaits) + textIf(g.Absent > 0, "; "+absentNames(g))
+	state += textIf(g.Absent > 0, "; "+absentNames(g))
 	return state + textIf(len(g.Misses) > 0, "; misses "+strings.Join(g.Misses, ", ")) + textIf(g.Reason != "", "; "+g.Reason)
 }
 

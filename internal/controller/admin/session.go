@@ -47,7 +47,7 @@ const (
 func (s *server) mountSessions() {
 	serve(s, newSession, looks(Viewer).ofAnyFleet(), func(ctx context.Context, _ None) (session, error) {
 		caller := callerOf(ctx)
-		return session{s.session(time.Now().Add(sessionLifetime).Unix(), caller.Hash), caller.Role}, nil
+		return session{s.session(s.now().Add(sessionLifetime).Unix(), caller.Hash), caller.Role}, nil
 	})
 }
 
@@ -68,5 +68,5 @@ func (s *server) openSession(text string) (hash string, live bool) {
 	hash, _, _ = strings.Cut(rest, "_")
 	expires, err := strconv.ParseInt(digits, 10, 64)
 	signed := func(key string) bool { return hmac.Equal([]byte(text), []byte(signSession(key, expires, hash))) }
-	return hash, err == nil && slices.ContainsFunc(s.credentials.Tokens(), signed) && time.Now().Unix() < expires
+	return hash, err == nil && slices.ContainsFunc(s.credentials.Tokens(), signed) && s.now().Unix() < expires
 }

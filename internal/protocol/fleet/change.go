@@ -52,7 +52,7 @@ func (f Fleet) reconfigure(config Config, cause string, now time.Time) (Fleet, e
 	if same || len(f.Releases) == 0 {
 		return f, nil
 	}
-	newest := f.Newest()
+	newest := f.withoutCatchUps(f.Newest())
 	next := Release{Digest: newest.Digest, Cause: cause}
 	if f.Progress.State(newest.Number).Standing != Settled {
 		next.Options, next.OptionsOf = newest.Options, cmp.Or(newest.OptionsOf, newest.Number)

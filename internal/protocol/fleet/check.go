@@ -112,6 +112,14 @@ func (f File) problem() (key, problem string) {
 		key, want := check.problem(rollout.Checks[:min(i, maxChecks)])
 		rules = append(rules, rule{fmt.Sprintf("rollout.checks[%d]%s", i, key), want == "", want})
 	}
+	watchRule := func(key string, watch time.Duration) rule {
+		want := rollout.watchProblem(watch)
+		return rule{key, want == "", want}
+	}
+	rules = append(rules, watchRule("rollout.watch", rollout.Watch))
+	for i, stage := range rollout.Stages {
+		rules = append(rules, watchRule(stageKey(i)+".watch", stage.Watch))
+	}
 	for i, receiver := range f.Notify {
 		key, want := receiver.problem(f.Notify[:min(i, maxReceivers)])
 		rules = append(rules, rule{fmt.Sprintf("notify[%d]%s", i, key), want == "", want})

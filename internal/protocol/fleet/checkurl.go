@@ -1,6 +1,7 @@
 package fleet
 
 import (
+	"cmp"
 	"net/url"
 	"regexp"
 	"strconv"
@@ -12,7 +13,10 @@ import (
 const maxChecks, maxCheckBytes = 16, 2048
 
 // placeholderPattern leaves out other uses of braces, such as a query's up{job="notes"}.
-var placeholderPattern = regexp.MustCompile(`\{[A-Za-z_-]+\}`)
+var placeholderPattern = regexp.MustCompile(`\{\s*[A-Za-z_.-][\w.-]*\s*\}`)
+
+// foreignPattern finds a placeholder as other tools spell it, such as {{release}}, ${release}, $release or "<release>".
+var foreignPattern = regexp.MustCompile(`(?i)\{\{[^}]*\}*|[$%#][{(]\s*(release|previous)\s*[})]|\$_*(release|previous)\w*|["'=/][<%@\[:]+(release|previous)[>%@\]]*(["'&/]|$)`)
 
 func fillPlaceholders(text string, release, previous int) string {
 	return strings.NewReplacer("{release}", strconv.Itoa(release), "{previous}", strconv.Itoa(previous)).Replace(text)
@@ -20,7 +24,7 @@ func fillPlaceholders(text string, release, previous int) string {
 
 // placeholderProblem refuses a misspelt placeholder. Asked as it stands, it might match nothing, and so pass every release.
 func placeholderProblem(text string) string {
-	if unknown := placeholderPattern.FindString(fillPlaceholders(text, 2, 1)); unknown != "" {
+	if unknown := cmp.Or(foreignPattern.FindString(text), placeholderPattern.FindString(fillPlaceholders(text, 2, 1))); unknown != "" {
 		return "want {release} or {previous} in place of " + unknown
 	}
 	return ""

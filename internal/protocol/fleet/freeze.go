@@ -7,7 +7,7 @@ import (
 	"unicode/utf8"
 )
 
-// Freeze refuses new releases. A rollout that has begun goes on, and a rollback passes.
+// Freeze refuses new releases. A rollout that has begun goes on, and a rollback to a sound release passes.
 type Freeze struct {
 	Reason string    `json:"reason"`
 	By     string    `json:"by,omitempty"`
@@ -54,10 +54,9 @@ func (f Fleet) Unfrozen() Fleet {
 	return f
 }
 
-// checkFreeze refuses what a freeze forbids. A rollback to a release that has never left its canary would be a deploy under another name.
+// checkFreeze refuses what a freeze forbids. A rollback that does not skip its stops is a deploy under another name.
 func (f Fleet) checkFreeze(next Fleet, now time.Time) error {
 	z, made := f.FrozenAt(now), next.Newest()
-	target, _ := f.Release(made.RollbackTo)
 	switch {
 	case z == nil:
 	case next.Deleted:
@@ -65,8 +64,9 @@ func (f Fleet) checkFreeze(next Fleet, now time.Time) error {
 	case made.Number == f.Newest().Number:
 	case made.RollbackTo == 0:
 		return conflict("%s is %v. Nothing was changed. A rollback still passes, and an admin can run `sluice unfreeze %[1]s`", f.Name, z)
-	case !made.SkipsStops() && !f.pastCanary(target):
-		return conflict("%s is %v. Release %d has never passed its canary, or was judged bad on its way, so name another with --to", f.Name, z, target.Number)
+	case !made.SkipsStops():
+		return conflict("%s is %v. Going back to release %d would be watched as a deploy is, so name a sound release with --to, or have an admin run `sluice unfreeze %[1]s`",
+			f.Name, z, made.RollbackTo)
 	}
 	return nil
 }

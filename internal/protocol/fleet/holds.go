@@ -164,6 +164,18 @@ func (f Fleet) caughtUp(now time.Time) Fleet {
 	return f
 }
 
+// withoutCatchUps returns the release that a catch-up repeats, or any other release itself. The options and the authors of that one still count.
+func (f Fleet) withoutCatchUps(r Release) Release {
+	for r.EndsHold {
+		earlier, known := f.Release(r.Number - 1)
+		if !known {
+			break
+		}
+		r = earlier
+	}
+	return r
+}
+
 // Misses names what the cells of an earlier release lack of the newest. It has no setting's value.
 func (f Fleet) Misses(release int) (misses []string) {
 	was, _ := f.Release(release)

@@ -33,6 +33,10 @@ func (f *Fleet) UnmarshalJSON(data []byte) error {
 	if stored.Checks != nil {
 		f.Spec.Rollout.Checks = stored.Checks
 	}
+	// Up to 0.5.0 a record does not say who gave its pause, and to take that for a deployer could undo an admin's.
+	if old := f.Progress; f.Paused && old.EpochOf4 != 0 && old.EpochOf5 != lastEpoch {
+		f.PausedByAdmin = true
+	}
 	f.Progress.takeOldEpoch()
 	if f.Spec.History == unset {
 		if f.Spec.History = 0; f.Spec.Nodes != (Nodes{}) {

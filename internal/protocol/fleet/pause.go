@@ -1,11 +1,10 @@
 package fleet
 
 // IsHeldByPause reports whether a pause stops the newest release. A pause that outlasts a later rollback lets it
-// pass if its target has had every cell.
+// pass if it SkipsStops. To every guard, any other rollback is a deploy.
 func (f Fleet) IsHeldByPause() bool {
 	newest := f.Newest()
-	goesBack := newest.SkipsStops() || newest.RollbackTo != 0 && f.Progress.Reached(newest.RollbackTo)
-	passes := f.pauseOutlastsRollback() && goesBack && newest.Number > f.PausedAt
+	passes := f.pauseOutlastsRollback() && newest.SkipsStops() && newest.Number > f.PausedAt
 	return f.Paused && !passes
 }
 

@@ -9,7 +9,7 @@ import (
 // On says whose program a change of settings gets.
 type On string
 
-// The choices. Without one, the live program and the newest must be the same.
+// The choices. Without one, the live program and the newest must be the same, and for an urgent change their settings too.
 const (
 	OnLive   On = "live"
 	OnNewest On = "newest"
@@ -23,55 +23,79 @@ func (on On) Check() error {
 	return nil
 }
 
-// liveApart returns the last release that has reached every cell, or that a rollback is bringing back to them, if the newest has another program or other assets.
-func (f Fleet) liveApart() (live Release, apart bool) {
-	live, found := f.lastRelease(func(r Release) bool { return f.Progress.Reached(r.Number) || r.SkipsStops() })
-	return live, found && (live.Digest != f.Newest().Digest || live.Config.Assets != f.Newest().Config.Assets)
-}
-
-// WayToLive returns the rollback with which the order's change of settings begins. It is Unchanged if there is none.
-func (o Order) WayToLive(f Fleet) (RollbackPlan, error) {
-	if live, apart := f.liveApart(); apart && o.On == OnLive {
-		return f.PlanRollback(RollbackWish{To: live.Number})
+// live returns the last release that has reached every cell, or that a rollback is bringing back to them. With none, it is the newest.
+func (f Fleet) live() Release {
+	if live, found := f.lastRelease(func(r Release) bool { return f.Progress.Reached(r.Number) || r.SkipsStops() }); found {
+		return live
 	}
-	return RollbackPlan{Unchanged: true}, nil
+	return f.Newest()
 }
 
 // Reconfigure is Release for a change of settings, secrets or the fleet file. It also returns the rollback that it has made first, or
-// an Unchanged one. Trying that is the caller's duty.
+// an Unchanged one. Trying that is the caller's duty. It decides on the rollback before it edits the record, and never takes one back.
 func (o Order) Reconfigure(f Fleet, now time.Time, change func(Fleet) (Fleet, error)) (next Fleet, back RollbackPlan, err error) {
-	next, err = o.Release(f, func(f Fleet) (next Fleet, err error) {
-		if err := o.On.Check(); err != nil {
-			return f, err
-		}
-		if back, err = o.WayToLive(f); err != nil {
+	next, err = o.Release(f, func(f Fleet) (_ Fleet, err error) {
+		if back, err = o.wayBack(f, change); err != nil {
 			return f, err
 		}
 		base := f
 		if !back.Unchanged {
 			base = f.withRollback(back, now)
 		}
-		if next, err = change(base); err != nil {
-			return f, err
-		}
-		// A key that has been replaced must not come back unsaid.
-		setAnew := base.Config.secretDifferences(next.Config)
-		undone := slices.DeleteFunc(slices.Clone(back.SecretsChanged), func(name string) bool { return slices.Contains(setAnew, name) })
-		switch live, apart := f.liveApart(); {
-		case next.Newest().Number != base.Newest().Number && apart && o.On == "":
-			return f, conflict("release %d has another program than release %d, the last to reach every cell: "+
-				"add --on live to go back to that with this change, or --on newest to release the two together", f.Newest().Number, live.Number)
-		case next.Newest().Number != base.Newest().Number && len(undone) > 0:
-			return f, conflict("going back to release %d would undo the unfinished change of %s: run `sluice rollback %s --to %[1]d` first, and set that again",
-				back.Target, strings.Join(undone, ", "), f.Name)
-		case next.Newest().Number != base.Newest().Number:
+		next, err := change(base)
+		if err == nil && next.Newest().Number != base.Newest().Number {
 			next.Releases = slices.Clone(next.Releases)
 			next.Releases[len(next.Releases)-1].Urgent = o.Urgent
-		case !back.Unchanged: // The live release has these settings, so nothing calls for a rollback.
-			next.Config, next.Releases, next.Promoted, next.Progress, next.PausedAt = f.Config, f.Releases, f.Promoted, f.Progress, f.PausedAt
-			next.Queued, back = f.Queued, RollbackPlan{Unchanged: true}
 		}
-		return next, nil
+		return next, err
 	})
 	return next, back, err
+}
+
+// wayBack returns the rollback with which a change begins, or refuses a change that could mean either of two things.
+func (o Order) wayBack(f Fleet, change func(Fleet) (Fleet, error)) (RollbackPlan, error) {
+	none, live, newest := RollbackPlan{Unchanged: true}, f.live(), f.Newest()
+	if err := o.On.Check(); err != nil || o.On == OnNewest || newest.runs(live.Digest, live.Config) {
+		return none, err
+	}
+	fromNewest, fromLive := f.configAfter(f.Config, change), f.configAfter(live.Config, change)
+	makesRelease := !fromNewest.same(f.Config)
+	switch {
+	case !makesRelease && fromLive.same(live.Config): // No cell is to run otherwise, whichever release it has.
+		return none, nil
+	case o.On == OnLive:
+		return f.rollbackForChange(live, fromNewest, change)
+	case makesRelease && (live.Digest != newest.Digest || live.Config.Assets != newest.Config.Assets):
+		return none, conflict("release %d has another program than release %d, the last to reach every cell: "+
+			"add --on live to go back to that with this change, or --on newest to release the two together", newest.Number, live.Number)
+	case o.Urgent && !newest.Urgent:
+		return none, conflict("release %d has not reached every cell, and --urgent would hurry its changes too: "+
+			"add --on live to go back to release %d with this change, or --on newest to release the two together", newest.Number, live.Number)
+	}
+	return none, nil
+}
+
+// configAfter returns what a change makes of a config. One that is refused makes nothing of it, and is refused again when it is carried out.
+func (f Fleet) configAfter(config Config, change func(Fleet) (Fleet, error)) Config {
+	f.Config = config
+	if next, err := change(f); err == nil {
+		return next.Config
+	}
+	return config
+}
+
+// rollbackForChange plans the way back to the live release. A key that has been replaced must not come back unsaid,
+// so the change must name each secret that this undoes. FromNewest is what it makes of the newest config.
+func (f Fleet) rollbackForChange(live Release, fromNewest Config, change func(Fleet) (Fleet, error)) (RollbackPlan, error) {
+	back, err := f.PlanRollback(RollbackWish{To: live.Number})
+	if err != nil || back.Unchanged {
+		return back, err
+	}
+	restored := back.release.Config
+	named := slices.Concat(f.Config.secretDifferences(fromNewest), restored.secretDifferences(f.configAfter(restored, change)))
+	if undone := slices.DeleteFunc(slices.Clone(back.SecretsChanged), func(name string) bool { return slices.Contains(named, name) }); len(undone) > 0 {
+		return back, conflict("going back to release %d would undo the unfinished change of %s: run `sluice rollback %s --to %[1]d` first, and set that again",
+			back.Target, strings.Join(undone, ", "), f.Name)
+	}
+	return back, nil
 }

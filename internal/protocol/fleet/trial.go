@@ -39,13 +39,14 @@ func (f Fleet) continuesTrial(next Release) bool {
 }
 
 // FailIncumbent returns p with a verdict on the release that is on trial. Nobody is there to tell a program's fault from
-// a setting's for --rollback-on-failure, so the verdict is also on the program's other releases that ask for that.
+// a setting's for --rollback-on-failure, so the verdict is also on the program's other releases that ask for that, and on its catch-ups.
 // Cure, unless zero, is a later one that does better at the same time, and is spared.
 func (f Fleet) FailIncumbent(p Progress, verdict string, cure int) Progress {
 	bad, _ := f.Release(p.LastCompleted())
 	p = p.After(bad.Number, Judged{verdict})
 	for _, r := range f.Releases {
-		if r.Digest == bad.Digest && r.RollbackOnFailure && bad.RollbackTo == 0 && r.Number != cure {
+		asks := r.Digest == bad.Digest && r.RollbackOnFailure && bad.RollbackTo == 0 && r.Number != cure
+		if repeats := r.EndsHold && f.withoutCatchUps(r).Number == f.withoutCatchUps(bad).Number; asks || repeats {
 			p = p.After(r.Number, Judged{fmt.Sprintf("%s; that is release %d, which has the same program", verdict, bad.Number)})
 		}
 	}

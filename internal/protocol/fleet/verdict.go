@@ -30,6 +30,7 @@ func (f Fleet) condemnation(digest string, config Config) (condemnation, bool) {
 	for _, r := range f.Releases {
 		switch {
 		case r.Digest != digest, isAboutFormat(f.Verdict(r)):
+		case r.EndsHold && !f.Progress.Reached(r.Number): // Its verdict is only about the cells that were held.
 		case f.Verdict(r) != "":
 			bad := condemnation{Release: r}
 			if good != nil {

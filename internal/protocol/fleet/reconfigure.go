@@ -34,6 +34,7 @@ func (f Fleet) live() Release {
 // Reconfigure is Release for a change of settings, secrets or the fleet file. It also returns the rollback that it has made first, or
 // an Unchanged one. Trying that is the caller's duty. It decides on the rollback before it edits the record, and never takes one back.
 func (o Order) Reconfigure(f Fleet, now time.Time, change func(Fleet) (Fleet, error)) (next Fleet, back RollbackPlan, err error) {
+	o.Join = false // Joining would take a rollback back out.
 	next, err = o.Release(f, func(f Fleet) (_ Fleet, err error) {
 		if back, err = o.wayBack(f, change); err != nil {
 			return f, err
@@ -63,6 +64,8 @@ func (o Order) wayBack(f Fleet, change func(Fleet) (Fleet, error)) (RollbackPlan
 	switch {
 	case !makesRelease && fromLive.same(live.Config): // No cell is to run otherwise, whichever release it has.
 		return none, nil
+	case o.On == OnLive && !makesRelease && newest.runs(live.Digest, fromLive) && f.Verdict(newest) == "" && (newest.Urgent || !o.Urgent):
+		return none, nil // Just that is rolling out, as when the order is repeated.
 	case o.On == OnLive:
 		return f.rollbackForChange(live, fromNewest, change)
 	case makesRelease && (live.Digest != newest.Digest || live.Config.Assets != newest.Config.Assets):

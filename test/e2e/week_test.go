@@ -130,12 +130,13 @@ func replacing(t *testing.T, text string, pairs ...string) string {
 }
 
 // manualsFile is the first fleet file of docs/teams.md, with the test's cells and services, and no watch but the staff's.
+// Its query therefore has no range.
 func manualsFile(t *testing.T, office string) string {
 	block := regexp.MustCompile("(?s)```yaml\n(.*?)```").FindSubmatch(testkit.Must(os.ReadFile("../../docs/teams.md")))
 	return fmt.Sprintf("nodes: %d\n", nodes) + replacing(t, string(block[1]),
 		"[ada, bob]", "[load-1, load-2, gone]", "[acme-eu, acme-us]", "[load-3]",
 		"https://prometheus.example.com", office, "https://deploys.example.com", office,
-		"rollout:\n", "rollout:\n  watch: 0s\n", "interval: 1m", "interval: 200ms")
+		"watch: 5m", "watch: 0s", "[5m]", "", "interval: 1m", "interval: 200ms")
 }
 
 // wantOnly checks that a release answers for just these cells.

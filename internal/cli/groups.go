@@ -80,10 +80,16 @@ func holdCommand(g *globals) *cobra.Command {
 		if err != nil {
 			return err
 		}
-		renewed := slices.ContainsFunc(before.Groups, func(g fleet.GroupStatus) bool { return g.Name == hold.Group && g.Hold != nil })
-		group, err := awaitHold(ctx, s, receipt, hold.Group, time.Duration(timeout), renewed)
+		var was fleet.GroupStatus
+		if i := slices.IndexFunc(before.Groups, func(g fleet.GroupStatus) bool { return g.Name == hold.Group }); i >= 0 {
+			was = before.Groups[i]
+		}
+		group, err := awaitHold(ctx, s, receipt, hold.Group, time.Duration(timeout), was.Hold != nil)
 		if err != nil {
 			return err
+		}
+		if len(was.Releases) > 0 && !slices.Equal(was.Releases, group.Releases) {
+			s.note("The group was on release %s, but a step that was already under way has moved it.", releasesOf(was))
 		}
 		if group.Absent > 0 {
 			s.note("Check how the fleet file spells the group's cells: %s.", absentNames(group))

@@ -59,7 +59,7 @@ func (r *runner) status() fleet.Status {
 	s := plan.Status(r.diagnosis, r.advisor.Advice, r.decision)
 	s.Restore, s.Purges, s.WarmCopies = r.restoreStatus(), r.purgeStatus(), r.copies.shown
 	s = r.withStuckRestore(s)
-	s.Freeze = r.known.Record.FrozenAt(r.term.config.Calendar.Now())
+	s.Freeze = r.known.Record.FrozenAt(r.term.config.Calendar.Present())
 	r.migrating.describe(r.known, &s)
 	if load := r.known.Record.Loading; load != nil {
 		s.Loading = &fleet.Load{Backup: load.Backup, Began: load.Began}

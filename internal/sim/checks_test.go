@@ -148,7 +148,7 @@ func TestAGroupsBakeOutlastsItsLeaderAndAQueuedDeployKeepsItsCommit(t *testing.T
 		b.deploy("good2", fleet.Options{})
 		b.awaitReason("watching the group staff", 30*time.Second)
 		b.update("notes", func(f fleet.Fleet) (fleet.Fleet, error) {
-			return fleet.Order{}.Queue(f, f.Deploy("good", "test", fleet.Options{}, b.wall()).From(fleet.Provenance{Commit: "abc"}), "request", b.wall()), nil
+			return fleet.Order{}.Queue(f, f.Deploy("good", "test", fleet.Options{}, b.wall()).From(fleet.Provenance{Commit: "abc"}), "request", b.present()), nil
 		})
 		b.Run(100 * time.Second)
 		b.replaceControllers()

@@ -7,6 +7,7 @@ import (
 	"strconv"
 	"time"
 
+	"sluice.dev/sluice/internal/base/clock"
 	"sluice.dev/sluice/internal/controller"
 	"sluice.dev/sluice/internal/protocol/fleet"
 )
@@ -150,12 +151,12 @@ func (c team) act() {
 		c.release(pick(c.random, []string{failing, crashing}))
 	case 4, 5, 6:
 		c.change("queue", func(f fleet.Fleet) (fleet.Fleet, error) {
-			return fleet.Order{}.Queue(f, f.Deploy(program, "queued", fleet.Options{}, c.wall()), program, c.wall()), nil
+			return fleet.Order{}.Queue(f, f.Deploy(program, "queued", fleet.Options{}, c.wall()), program, c.present()), nil
 		})
 	case 7, 8:
 		c.hold(group)
 	case 9:
-		c.change("unhold", func(f fleet.Fleet) (fleet.Fleet, error) { return f.Unhold(group, c.wall()) })
+		c.change("unhold", func(f fleet.Fleet) (fleet.Fleet, error) { return f.Unhold(group, c.present()) })
 	case 10, 11:
 		to := c.random.IntN(2) * (1 + c.random.IntN(c.record().Newest().Number))
 		c.change("rollback", func(f fleet.Fleet) (fleet.Fleet, error) { return f.Rollback(to, c.wall()) })
@@ -170,3 +171,5 @@ func (c team) act() {
 		pick(c.random, c.seats[:]).Kill()
 	}
 }
+
+func (c *controlled) present() clock.Reading { return clock.Reading{At: c.wall()} }

@@ -62,13 +62,13 @@ func (b *testbed) hold(group string, lasts time.Duration) {
 
 func (b *testbed) unhold(group string) {
 	b.t.Helper()
-	b.update("notes", func(f fleet.Fleet) (fleet.Fleet, error) { return f.Unhold(group, b.wall()) })
+	b.update("notes", func(f fleet.Fleet) (fleet.Fleet, error) { return f.Unhold(group, b.present()) })
 }
 
 func (b *testbed) enqueue(program string) {
 	b.t.Helper()
 	b.update("notes", func(f fleet.Fleet) (fleet.Fleet, error) {
-		return fleet.Order{}.Queue(f, f.Deploy(program, "queued", fleet.Options{}, b.wall()), program, b.wall()), nil
+		return fleet.Order{}.Queue(f, f.Deploy(program, "queued", fleet.Options{}, b.wall()), program, b.present()), nil
 	})
 }
 
@@ -266,7 +266,7 @@ func TestAGroupWhoseHoldEndsInABakeIsNoCanary(t *testing.T) {
 		b.deploy("good2", fleet.Options{Urgent: true})
 		b.awaitRelease(2)
 		b.update("notes", func(f fleet.Fleet) (fleet.Fleet, error) {
-			return f.Deploy("good3", "test", fleet.Options{}, b.wall()).Unhold("acme", b.wall())
+			return f.Deploy("good3", "test", fleet.Options{}, b.wall()).Unhold("acme", b.present())
 		})
 		b.awaitReason("waits for an operator", time.Minute)
 		b.expectOn(1, "c2", "c3")

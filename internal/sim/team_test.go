@@ -22,10 +22,10 @@ func TestARollbackTakesNoCellForwardWhoseHoldHasEnded(t *testing.T) {
 				// The freeze also keeps the catching up from following at once.
 				b.update("notes", func(f fleet.Fleet) (_ fleet.Fleet, err error) {
 					if !frozen {
-						f, _ = f.Unhold("acme", b.wall())
+						f, _ = f.Unhold("acme", b.present())
 					}
 					f.Freeze = &fleet.Freeze{Reason: "an incident"}
-					if f, err = f.Unhold("acme", b.wall()); err != nil {
+					if f, err = f.Unhold("acme", b.present()); err != nil {
 						return f, err
 					}
 					return f.Rollback(0, b.wall())

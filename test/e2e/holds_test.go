@@ -13,7 +13,7 @@ func TestAHoldSaysWhatItKeepsAndOutlastsAPurge(t *testing.T) {
 	t.Parallel()
 	c := testcluster.Start(t, rig.Options{Hosts: 2})
 	c.ServeNotes(nodes)
-	c.Run("cell", "exec", fleet, "acme-eu", "CREATE TABLE mine (x)")
+	c.Do(post("/acme-eu/notes", "a note", nil))
 	c.Apply(fmt.Sprintf("name: %s\nnodes: %d\nrollout: {watch: 0s}\ngroups: {acme: [acme-eu, Acme-US]}", fleet, nodes))
 	ada := hire(t, c, "ada")
 	wantGroup := func(words string) {

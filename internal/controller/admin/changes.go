@@ -7,6 +7,7 @@ import (
 	"slices"
 	"time"
 
+	"sluice.dev/sluice/internal/base/clock"
 	"sluice.dev/sluice/internal/protocol/fleet"
 )
 
@@ -138,7 +139,14 @@ func (s *server) update(ctx context.Context, name, request string, asked fleet.S
 	}, s.recordChange(ctx, deed, name, kept)
 }
 
-func (s *server) now() time.Time { return s.Controller.Time().At.UTC().Truncate(time.Millisecond) }
+func (s *server) now() time.Time { return s.present().At }
+
+// present is now with the jumps of the cluster's clock.
+func (s *server) present() clock.Reading {
+	present := s.Controller.Time()
+	present.At = present.At.UTC().Truncate(time.Millisecond)
+	return present
+}
 
 func clip(cause string) string { return fmt.Sprintf("%.*s", maxCauseRunes, cause) }
 

@@ -20,7 +20,7 @@ func (s *server) mountGroups() {
 		return amend(ctx, s, c, func(f fleet.Fleet, c Change[fleet.Hold]) (fleet.Fleet, error) { return f.Hold(c.With, s.now()) })
 	})
 	serveChange(s, UnholdGroup, changes(Deployer, "group unhold"), func(f fleet.Fleet, c Change[string]) (fleet.Fleet, error) {
-		return f.Unhold(c.With, s.now())
+		return f.Unhold(c.With, s.present())
 	})
 }
 

@@ -46,7 +46,7 @@ func (s *server) permitted(ctx context.Context, asked fleet.Shortcuts, change fu
 	return func(f fleet.Fleet) (fleet.Fleet, error) {
 		next, err := change(f)
 		if err == nil {
-			err = f.Permit(next, fleet.Actor{Person: who.person(), Admin: who.Role == Admin}, asked, s.now())
+			err = f.Permit(next, fleet.Actor{Person: who.person(), Admin: who.Role == Admin}, asked, s.present())
 		}
 		if err != nil {
 			return f, err

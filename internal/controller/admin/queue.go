@@ -20,7 +20,7 @@ func (s *server) queued(ctx context.Context, c Change[Program], f, next fleet.Fl
 	case f.Parent != "":
 		return f, invalid("a preview has no queue")
 	}
-	after := c.Queue(f, next.Credit(f, callerOf(ctx).String(), callerOf(ctx).person()), c.Request, s.now())
+	after := c.Queue(f, next.Credit(f, callerOf(ctx).String(), callerOf(ctx).person()), c.Request, s.present())
 	if !maps.Equal(after.Config.Env, next.Config.Env) || !maps.EqualFunc(after.Config.Secrets, next.Config.Secrets, slices.Equal) {
 		return f, errQueuedSettings
 	}

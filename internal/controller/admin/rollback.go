@@ -29,6 +29,7 @@ func (s *server) planRollback(ctx context.Context, c Change[RollbackQuery]) (pre
 	if err != nil {
 		return preview, err
 	}
+	c.ByAdmin = callerOf(ctx).Role == Admin
 	preview.RollbackPlan, err = c.PlanRollback(f, c.With.To)
 	if err != nil || !c.With.Try || preview.MissingMigrations == 0 {
 		return preview, err
@@ -59,6 +60,7 @@ func (s *server) rollback(ctx context.Context, c Change[int]) (Receipt, error) {
 	if failure != nil && preview.Trial != nil {
 		return Receipt{}, failure
 	}
+	c.ByAdmin = callerOf(ctx).Role == Admin
 	receipt, err := amend(ctx, s, c, func(f fleet.Fleet, c Change[int]) (fleet.Fleet, error) {
 		plan, err := c.PlanRollback(f, c.With)
 		if err == nil && !c.Force {
@@ -66,9 +68,6 @@ func (s *server) rollback(ctx context.Context, c Change[int]) (Receipt, error) {
 		}
 		if err != nil {
 			return f, err
-		}
-		if callerOf(ctx).Role == Admin && !plan.Unchanged {
-			f = f.Unpaused()
 		}
 		return fleet.Order{Accept: c.Accept}.Mark(f, f.ApplyRollback(plan, s.now())), c.Accept.Check()
 	})

@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"sluice.dev/sluice/internal/base/clock"
 	"sluice.dev/sluice/internal/protocol/fleet"
 	"sluice.dev/sluice/internal/protocol/keyspace"
 )
@@ -75,3 +76,6 @@ func (o *Fleet) awaitsCount(n *Node) bool {
 func (n *Node) HasCensus() bool {
 	return n.Census != nil && n.Census.Nonce > n.Changed && n.Involved == 0
 }
+
+// Present is Wall with its Jumps, which holds and freezes do not count.
+func (m Moment) Present() clock.Reading { return clock.Reading{At: m.Wall, Jumps: m.Jumps} }

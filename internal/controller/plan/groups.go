@@ -84,13 +84,13 @@ func groupStatus(f *diagnose.Fleet, name string) fleet.GroupStatus {
 		g.Followers += crowding.Strangers[name]
 	}
 	if g.Hold != nil {
-		g.HoldAwaits = holdAwaits(f, name)
+		g.Hold.Until, g.HoldAwaits = g.Hold.End(f.Jumps), holdAwaits(f, name)
 	}
 	switch behind := len(g.Releases) > 0 && g.Releases[0] < f.Newest.Number; {
 	case behind && g.Hold != nil:
 		g.Misses = record.Misses(g.Releases[0])
-	case behind && record.CatchUpDue() && record.OwnReleaseWaits(f.Wall) != "":
-		g.Reason = "its hold has ended, but " + record.OwnReleaseWaits(f.Wall)
+	case behind && record.CatchUpDue() && record.OwnReleaseWaits(f.Present()) != "":
+		g.Reason = "its hold has ended, but " + record.OwnReleaseWaits(f.Present())
 	}
 	return g
 }

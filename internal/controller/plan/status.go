@@ -24,7 +24,7 @@ func Status(v *diagnose.Fleet, advice autoscale.Advice, d Decision) fleet.Status
 		Conditions: append([]fleet.Condition{}, d.Conditions...), Releases: []fleet.ReleaseStatus{}, NodeList: []fleet.NodeStatus{},
 	}
 	s.Health, s.Problems = v.Health()
-	s.Groups, s.Queued = groupStatuses(v), f.QueueStatus(v.Wall)
+	s.Groups, s.Queued = groupStatuses(v), f.QueueStatus(v.Present())
 	s.Feed, s.Checks = v.Feed(), v.CheckStatuses()
 	if f.Progress.Rollout.Release == newest {
 		s.Rollout, s.Unproven = f.Progress.Rollout, s.Unproven || f.Progress.Rollout.Unproven != ""

@@ -5,6 +5,8 @@ import (
 	"strings"
 	"time"
 	"unicode/utf8"
+
+	"sluice.dev/sluice/internal/base/clock"
 )
 
 // Freeze refuses new releases. A rollout that has begun goes on, and a rollback to a sound release passes.
@@ -25,17 +27,21 @@ func (z Freeze) String() string {
 	return fmt.Sprintf("frozen by %s until %s: %s", z.By, z.Until.UTC().Format(time.RFC3339), z.Reason)
 }
 
-// FrozenAt returns the freeze that stands at a time, or nil.
-func (f Fleet) FrozenAt(now time.Time) *Freeze {
-	if f.Freeze == nil || !f.Freeze.Until.IsZero() && !now.Before(f.Freeze.Until) {
+// FrozenAt returns the freeze that stands at a time, or nil. The jumps of the cluster's clock put off its Until.
+func (f Fleet) FrozenAt(now clock.Reading) *Freeze {
+	if f.Freeze == nil {
 		return nil
 	}
-	return f.Freeze
+	z := *f.Freeze
+	if z.Until = endAcrossJumps(z.Since, z.Until, now.Jumps); !z.Until.IsZero() && !now.At.Before(z.Until) {
+		return nil
+	}
+	return &z
 }
 
 // Frozen returns the fleet with a freeze in the place of any other.
 func (f Fleet) Frozen(z Freeze) (Fleet, error) {
-	switch standing := f.FrozenAt(z.Since); {
+	switch standing := f.FrozenAt(clock.Reading{At: z.Since}); {
 	case f.Parent != "":
 		return f, invalid("%s is a preview, which cannot be frozen", f.Name)
 	case strings.TrimSpace(z.Reason) == "" || utf8.RuneCountInString(z.Reason) > maxReasonRunes:
@@ -55,7 +61,7 @@ func (f Fleet) Unfrozen() Fleet {
 }
 
 // checkFreeze refuses what a freeze forbids. A rollback that does not skip its stops is a deploy under another name.
-func (f Fleet) checkFreeze(next Fleet, now time.Time) error {
+func (f Fleet) checkFreeze(next Fleet, now clock.Reading) error {
 	z, made := f.FrozenAt(now), next.Newest()
 	switch {
 	case z == nil:

@@ -72,12 +72,12 @@ func TestAssetsGoWithTheirRelease(t *testing.T) {
 	expect("as a rollback begins", "a [b]")
 
 	next, _ := w.WithAssets("c")
-	w.Fleet = Order{}.Queue(w.Fleet, next.Deploy("q", "", Options{}, monday), "request", monday)
+	w.Fleet = Order{}.Queue(w.Fleet, next.Deploy("q", "", Options{}, monday), "request", at(monday))
 	if w.Config.Assets != "a" || !slices.Contains(w.Programs(), "c") || !slices.Contains(w.Programs(), "b") {
 		t.Errorf("with a deploy queued, the fleet has %q and keeps %q", w.Config.Assets, w.Programs())
 	}
 	w.end()
-	w.Fleet, _ = w.Upkeep(monday, false)
+	w.Fleet, _ = w.Upkeep(at(monday), false)
 	w.end(Kept{"acme", 2})
 	expect("after the queued deploy, with a group held", "c [a b]")
 }

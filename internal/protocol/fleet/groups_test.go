@@ -7,6 +7,8 @@ import (
 	"strings"
 	"testing"
 	"time"
+
+	"sluice.dev/sluice/internal/base/clock"
 )
 
 func TestAFileWithBadGroupsIsRefused(t *testing.T) {
@@ -33,6 +35,8 @@ func TestAFileWithBadGroupsIsRefused(t *testing.T) {
 }
 
 var monday = time.Date(2027, 1, 4, 9, 0, 0, 0, time.UTC)
+
+func at(now time.Time) clock.Reading { return clock.Reading{At: now} }
 
 const groupsFile = "name: notes\ngroups: {staff: [ada, 007], acme: [acme]}\nrollout: {stages: [{group: staff, manual: true}]}\n"
 
@@ -68,11 +72,11 @@ func (w *week) end(kept ...Kept) {
 func (w *week) deploy(program string) { w.Fleet = w.Deploy(program, "", Options{}, monday) }
 
 func (w *week) queue(program string) {
-	w.Fleet = Order{}.Queue(w.Fleet, w.Deploy(program, "", Options{}, monday), program, monday)
+	w.Fleet = Order{}.Queue(w.Fleet, w.Deploy(program, "", Options{}, monday), program, at(monday))
 }
 
 func (w *week) upkeep() (changed bool) {
-	w.Fleet, changed = w.Upkeep(monday, false)
+	w.Fleet, changed = w.Upkeep(at(monday), false)
 	return changed
 }
 
@@ -111,7 +115,7 @@ func TestTheEndOfAHoldIsAReleaseThatARollbackLooksPast(t *testing.T) {
 	if w.upkeep() || w.HeldFloor() != 2 || !strings.Contains(w.HoldBelow(2), "sluice group unhold notes acme") {
 		t.Fatalf("the hold does not stand: %+v", w.Fleet)
 	}
-	w.do(w.Unhold("acme", monday))
+	w.do(w.Unhold("acme", at(monday)))
 	if r := w.Newest(); r.Number != 3 || r.Digest != "b" || r.SkipsStops() || w.GroupStages() != nil || w.Migration.Release != 3 || w.MigrationObstacle(nil) != "" {
 		t.Fatalf("the release is %+v, and the job %+v", r, w.Migration)
 	}
@@ -127,8 +131,8 @@ func TestTheEndOfAHoldIsAReleaseThatARollbackLooksPast(t *testing.T) {
 func TestAFreezeHoldsTheQueueAndTheEndOfAHold(t *testing.T) {
 	w := newWeek(t)
 	w.Freeze = &Freeze{Reason: "sale"}
-	w.do(w.Unhold("acme", monday))
-	if w.queue("c"); w.upkeep() || w.Newest().Number != 2 || w.QueueStatus(monday).Reason == "" {
+	w.do(w.Unhold("acme", at(monday)))
+	if w.queue("c"); w.upkeep() || w.Newest().Number != 2 || w.QueueStatus(at(monday)).Reason == "" {
 		t.Fatalf("release %d is the newest", w.Newest().Number)
 	}
 	w.Freeze = nil
@@ -183,10 +187,61 @@ func TestTheRecordHasNoNameOfAGroupsCell(t *testing.T) {
 
 func TestAHoldDoesNotRunOutUnderARestore(t *testing.T) {
 	w, late := newWeek(t), monday.Add(2*time.Hour)
-	if _, changed := w.Upkeep(late, true); changed {
+	if _, changed := w.Upkeep(at(late), true); changed {
 		t.Error("the restore would begin unasked")
 	}
-	if f, _ := w.Upkeep(late, false); f.Holds != nil || !f.Newest().EndsHold {
+	if f, _ := w.Upkeep(at(late), false); f.Holds != nil || !f.Newest().EndsHold {
 		t.Errorf("the holds are %v, and the release is %+v", f.Holds, f.Newest())
+	}
+}
+
+func TestAJumpOfTheClockEndsNoHoldOrFreeze(t *testing.T) {
+	w, late := newWeek(t), monday.Add(96*time.Hour)
+	w.do(w.Frozen(Freeze{Reason: "sale", Since: monday, Until: monday.Add(time.Hour)}))
+	jumped := clock.Reading{At: late, Jumps: &clock.Jumps{Seconds: [][2]int64{{monday.Unix() + 60, late.Unix()}}}}
+	if _, changed := w.Upkeep(jumped, false); changed || w.FrozenAt(jumped) == nil {
+		t.Error("the jump has ended the hold or the freeze")
+	}
+	jumped.At = late.Add(59 * time.Minute)
+	if f, _ := w.Upkeep(jumped, false); f.Holds != nil || w.FrozenAt(jumped) != nil {
+		t.Error("the hold or the freeze outlasts its hour")
+	}
+}
+
+func TestOnlyARollbackThatTakesAGroupBackEndsItsHold(t *testing.T) {
+	w := newWeek(t)
+	w.do(w.Rollback(0, monday))
+	w.end(Kept{"acme", 3}) // Version 0.6.0 gave a held node the rollback's number.
+	if w.do(w.Rollback(2, monday)); w.upkeep() || !w.IsHeld("acme") {
+		t.Fatal("undoing a rollback has ended the hold")
+	}
+	w.end(Kept{"acme", 4})
+	if w.do(w.Rollback(1, monday)); w.IsHeld("acme") {
+		t.Error("the group stays on the release that was rolled back")
+	}
+}
+
+func TestAVerdictOnACatchUpIsNoVerdictOnItsProgram(t *testing.T) {
+	w := newWeek(t)
+	w.Releases[1].Person = "ada"
+	w.do(w.Unhold("acme", at(monday)))
+	w.Progress = w.Progress.After(3, Judged{"a migration fails"})
+	if authors := w.Authors(w.Newest()); !reflect.DeepEqual(authors, []string{"ada"}) {
+		t.Errorf("the catch-up's authors are %v", authors)
+	}
+	w.deploy("c")
+	if plan, err := w.PlanRollback(RollbackWish{}); err != nil || plan.Target != 2 || plan.Watched {
+		t.Errorf("the plan is %+v: %v", plan, err)
+	}
+}
+
+func TestAPauseThatVersion5StoredIsAnAdmins(t *testing.T) {
+	var old, present Fleet
+	if err := json.Unmarshal([]byte(`{"paused": true, "progress": {"epoch": 18446744073709551615, "leaderEpoch": 3}}`), &old); err != nil || !old.PausedByAdmin {
+		t.Errorf("the record is read as %+v: %v", old, err)
+	}
+	data, _ := json.Marshal(Fleet{Paused: true, Progress: Progress{Epoch: 3}})
+	if err := json.Unmarshal(data, &present); err != nil || present.PausedByAdmin {
+		t.Errorf("%s is read as %+v: %v", data, present, err)
 	}
 }

@@ -6,13 +6,17 @@ import (
 	"slices"
 	"strings"
 	"time"
+
+	"sluice.dev/sluice/internal/base/clock"
 )
 
 // This file has the rules of holds. Releases stay one line: a release is completed without the held groups, and they later go straight to the newest.
 
 // Hold keeps a group's cells on whatever release they have. It is in force for as long as the record has it.
 type Hold struct {
-	Group string    `json:"group"`
+	Group string `json:"group"`
+	// Since is zero for a hold that 0.6.0 gave.
+	Since time.Time `json:"since,omitzero"`
 	Until time.Time `json:"until"`
 	By    string    `json:"by,omitempty"`
 	// Person is whom By acts for.
@@ -58,6 +62,10 @@ func (f Fleet) Hold(h Hold, now time.Time) (Fleet, error) {
 	case f.Progress.LastCompleted() == 0:
 		return f, conflict("no release of %s has reached every cell, so there is none to hold a group on", f.Name)
 	}
+	h.Since = now
+	if old := f.HoldOn(h.Group); old != nil && old.Until.Equal(h.Until) && !old.Since.IsZero() { // A repeat changes nothing.
+		h.Since = old.Since
+	}
 	f = f.withoutHolds(func(other Hold) bool { return other.Group == h.Group })
 	f.Holds = append(f.Holds, h)
 	slices.SortFunc(f.Holds, func(a, b Hold) int { return strings.Compare(a.Group, b.Group) })
@@ -65,7 +73,7 @@ func (f Fleet) Hold(h Hold, now time.Time) (Fleet, error) {
 }
 
 // Unhold ends a hold. If the group is behind and nothing is rolling out, that makes a release.
-func (f Fleet) Unhold(group string, now time.Time) (Fleet, error) {
+func (f Fleet) Unhold(group string, now clock.Reading) (Fleet, error) {
 	if err := f.checkGroup(group); err != nil || !f.IsHeld(group) {
 		return f, err
 	}
@@ -94,24 +102,8 @@ func (f Fleet) checkHolds(spec Spec) error {
 	return nil
 }
 
-// holdIsOver reports whether a hold's time is up, or a rollback has taken the place of its group's release.
-// Its time does not end it under a restore, which may have waited for days, and would then undo those with nobody watching.
-func (f Fleet) holdIsOver(h Hold, now time.Time, restoring bool) bool {
-	undone := func(k Kept) bool { return k.Group == h.Group && f.isRolledBack(k.Release) }
-	return !now.Before(h.Until) && !restoring || slices.ContainsFunc(f.Progress.Kept, undone)
-}
-
-// isRolledBack reports whether a rollback has brought back other code in place of a release's.
-func (f Fleet) isRolledBack(number int) bool {
-	left, _ := f.Release(number)
-	return slices.ContainsFunc(f.Releases, func(r Release) bool {
-		if r.RollbackTo == 0 || r.Number <= number || r.sameCode(left) && f.Verdict(left) == "" {
-			return false
-		}
-		first, _ := f.Undone(r)
-		return first <= number
-	})
-}
+// End returns when a hold runs out. The jumps of the cluster's clock do not count towards it.
+func (h Hold) End(jumps *clock.Jumps) time.Time { return endAcrossJumps(h.Since, h.Until, jumps) }
 
 // Keeps reports whether a release must stay in the history for the cells that it still has.
 func (p Progress) Keeps(release int) bool {
@@ -150,12 +142,12 @@ func (f Fleet) CatchUpDue() bool {
 }
 
 // caughtUp releases the newest program again for such cells. So they pass a rehearsal, a comparison and a canary, as for any release.
-func (f Fleet) caughtUp(now time.Time) Fleet {
+func (f Fleet) caughtUp(now clock.Reading) Fleet {
 	if !f.CatchUpDue() || f.OwnReleaseWaits(now) != "" {
 		return f
 	}
 	newest := f.Newest()
-	f = f.add(Release{Digest: newest.Digest, Cause: "for cells that are no longer held", EndsHold: true}, now)
+	f = f.add(Release{Digest: newest.Digest, Cause: "for cells that are no longer held", EndsHold: true}, now.At)
 	if f.Migration.Running() && f.Migration.Release == newest.Number { // The job has been waiting for these cells.
 		job := *f.Migration
 		job.Release = f.Newest().Number

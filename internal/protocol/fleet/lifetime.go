@@ -21,3 +21,11 @@ func (f Fleet) AcrossJumps(now clock.Reading) Fleet {
 	f.Spec.History = now.Stretched(f.Spec.History)
 	return f
 }
+
+// endAcrossJumps returns the end of a stretch of time, put off by the jumps in it. One whose beginning or end is zero stays as it is.
+func endAcrossJumps(since, until time.Time, jumps *clock.Jumps) time.Time {
+	if since.IsZero() || until.IsZero() {
+		return until
+	}
+	return jumps.After(since, until.Sub(since))
+}

@@ -58,6 +58,8 @@ type Order struct {
 	AcceptPaths Paths `json:"acceptPaths,omitempty"`
 	// Reported does so for the rows of a Report. The controller looks those up, and no client can send them.
 	Reported []Acceptance `json:"-"`
+	// ByAdmin is as in RollbackWish. No client can send it.
+	ByAdmin bool `json:"-"`
 	// On and Urgent are for a change of settings. The latter is as in Options.
 	On     On   `json:"on,omitempty"`
 	Urgent bool `json:"urgent,omitempty"`
@@ -128,7 +130,7 @@ func (o Order) Promote(f Fleet) (Fleet, error) {
 
 // PlanRollback is Fleet.PlanRollback. If somebody else has just done the same, that is no conflict.
 func (o Order) PlanRollback(f Fleet, to int) (RollbackPlan, error) {
-	plan, err := f.PlanRollback(RollbackWish{To: to, Secrets: o.Secrets})
+	plan, err := f.PlanRollback(RollbackWish{To: to, Secrets: o.Secrets, ByAdmin: o.ByAdmin})
 	check := o.checkRelease
 	if plan.Unchanged && f.Newest().RollbackTo != 0 {
 		check = o.CheckFleet

@@ -5,6 +5,8 @@ import (
 	"fmt"
 	"slices"
 	"time"
+
+	"sluice.dev/sluice/internal/base/clock"
 )
 
 // This file says which changes a freeze and a fleet's policy allow. It looks at what an order does to the record, and not at
@@ -44,7 +46,7 @@ func needsAnother(format string, args ...any) error {
 }
 
 // Permit says why an order may not turn f into next. The policy that counts is the one before the order.
-func (f Fleet) Permit(next Fleet, who Actor, asked Shortcuts, now time.Time) error {
+func (f Fleet) Permit(next Fleet, who Actor, asked Shortcuts, now clock.Reading) error {
 	if !f.Exists() {
 		return nil
 	}
@@ -57,11 +59,11 @@ func (f Fleet) Permit(next Fleet, who Actor, asked Shortcuts, now time.Time) err
 	if !f.Spec.Team.SecondPerson {
 		return nil
 	}
-	if err := cmp.Or(f.permitRules(next, who), f.permitHolds(next, who)); err != nil {
+	if err := cmp.Or(f.permitRules(next, who), f.permitHolds(next, who), f.permitPause(next, who)); err != nil {
 		return err
 	}
 	if next.Newest().Number != f.Newest().Number || asked.Program != "" {
-		return f.permitRelease(next, who, asked, now)
+		return f.permitRelease(next, who, asked, now.At)
 	}
 	return f.permitSteering(next, who)
 }
@@ -75,7 +77,7 @@ func (f Fleet) permitRules(next Fleet, who Actor) error {
 	case weaker == "", who.Admin && !next.Spec.Team.SecondPerson:
 	case !who.Admin:
 		return needsAnother("the file would weaken %s, which needs the role admin", weaker)
-	case f.isAuthor(who, f.Newest()) || next.Newest().Number != f.Newest().Number:
+	case !f.isImpartialAdmin(who, f.Newest().Number) || next.Newest().Number != f.Newest().Number:
 		return needsAnother("the file would weaken %s, which the newest release's author may not do: ask another admin, and change no settings with it", weaker)
 	}
 	return nil
@@ -83,7 +85,7 @@ func (f Fleet) permitRules(next Fleet, who Actor) error {
 
 // permitHolds leaves a hold to the person who gave it, as a pause is. Another who could renew it would make it their own.
 func (f Fleet) permitHolds(next Fleet, who Actor) error {
-	if who.Admin && !f.isAuthor(who, f.Newest()) {
+	if f.isImpartialAdmin(who, f.Newest().Number) {
 		return nil
 	}
 	for _, h := range f.Holds {
@@ -91,6 +93,15 @@ func (f Fleet) permitHolds(next Fleet, who Actor) error {
 		if !stands && h.Person != who.Person {
 			return needsAnother("%s holds the group %s, so only %[1]s can end or change that, or an admin who is no author of release %[3]d", h.Person, h.Group, f.Newest().Number)
 		}
+	}
+	return nil
+}
+
+// permitPause leaves a pause to the people who gave it, whatever else the order does.
+func (f Fleet) permitPause(next Fleet, who Actor) error {
+	other := slices.IndexFunc(f.PausedBy, func(person string) bool { return person != who.Person })
+	if lifts := f.Paused && !next.Paused; lifts && other >= 0 && !f.isImpartialAdmin(who, f.PausedAt) {
+		return needsAnother("%s has paused the rollout, so only %[1]s can resume it, or an admin who is no author of release %d or of what is paused with it", f.PausedBy[other], f.PausedAt)
 	}
 	return nil
 }
@@ -109,21 +120,18 @@ func (f Fleet) permitRelease(next Fleet, who Actor, asked Shortcuts, now time.Ti
 		return needsAnother("a release's author cannot use --accept or --accept-path. Leave them out, and have somebody else run `sluice rollout accept %s`", f.Name)
 	case asked.Report != "" && !f.approvedByAnother(asked.Report, who, now):
 		return needsAnother("somebody else must accept the report first, with `sluice rollout accept %s --accept-report %s`", f.Name, asked.Report)
-	case asked.Force && made.RollbackTo == 0 && (!condemned || f.isAuthor(who, bad.Release)):
+	case asked.Force && (!condemned || f.isAuthor(who, bad.Release)):
 		return needsAnother("--force is only for releasing again what somebody else has released, and was judged bad")
+	case condemned && f.isAuthor(who, bad.Release):
+		return needsAnother("%s is an author of release %d, which was judged bad, so somebody else must release that again", who.Person, bad.Number)
 	}
 	return nil
 }
 
 func (f Fleet) permitSteering(next Fleet, who Actor) error {
 	newest := f.Newest()
-	author := f.isAuthor(who, newest)
-	if deed := f.waiverIn(next); author && deed != "" {
+	if deed := f.waiverIn(next); deed != "" && f.isAuthor(who, newest) {
 		return needsAnother("%s is an author of release %d, so somebody else must %s. A token counts as the admin who made it, unless that is root", who.Person, newest.Number, deed)
-	}
-	other := slices.IndexFunc(f.PausedBy, func(person string) bool { return person != who.Person })
-	if lifts := f.Paused && !next.Paused; lifts && other >= 0 && (!who.Admin || author) {
-		return needsAnother("%s has paused the rollout, so only %[1]s can resume it, or an admin who is no author of release %d", f.PausedBy[other], newest.Number)
 	}
 	return nil
 }

@@ -4,6 +4,8 @@ import (
 	"fmt"
 	"slices"
 	"time"
+
+	"sluice.dev/sluice/internal/base/clock"
 )
 
 // This file has the deploy that waits for the rollout under way, and all else that the record goes through with no order.
@@ -31,7 +33,7 @@ type QueueStatus struct {
 
 // Queue takes the release that a deploy has just added to f out of next, and has it wait. It returns next if there is nothing
 // to wait for. A rollout that has a verdict will not end, and the deploy is likely its fix.
-func (o Order) Queue(f, next Fleet, request string, now time.Time) Fleet {
+func (o Order) Queue(f, next Fleet, request string, now clock.Reading) Fleet {
 	newest, made := f.Newest(), next.Newest()
 	underWay := newest.Number != 0 && !f.RolloutEnded() && f.Verdict(newest) == ""
 	if made.Number == newest.Number || !underWay && f.FrozenAt(now) == nil {
@@ -43,7 +45,7 @@ func (o Order) Queue(f, next Fleet, request string, now time.Time) Fleet {
 }
 
 // OwnReleaseWaits says why the controller may make no release by itself now, or is empty.
-func (f Fleet) OwnReleaseWaits(now time.Time) string {
+func (f Fleet) OwnReleaseWaits(now clock.Reading) string {
 	switch newest := f.Newest(); {
 	case f.FrozenAt(now) != nil:
 		return "the fleet is frozen"
@@ -56,7 +58,7 @@ func (f Fleet) OwnReleaseWaits(now time.Time) string {
 }
 
 // QueueStatus is nil if no deploy waits.
-func (f Fleet) QueueStatus(now time.Time) *QueueStatus {
+func (f Fleet) QueueStatus(now clock.Reading) *QueueStatus {
 	if f.Queued == nil {
 		return nil
 	}
@@ -66,14 +68,15 @@ func (f Fleet) QueueStatus(now time.Time) *QueueStatus {
 
 // Upkeep ends the holds that are over, and makes the release that is due: the queued one, or else the one that ends a hold.
 // Restoring says that a restore of the fleet may be under way.
-func (f Fleet) Upkeep(now time.Time, restoring bool) (_ Fleet, changed bool) {
+func (f Fleet) Upkeep(now clock.Reading, restoring bool) (_ Fleet, changed bool) {
 	holds, newest, queued := len(f.Holds), f.Newest().Number, f.Queued
 	if f.Deleted {
 		return f, false
 	}
-	f = f.withoutHolds(func(h Hold) bool { return f.holdIsOver(h, now, restoring) })
+	// A restore may have waited for days for the group, and would then undo those days with nobody watching.
+	f = f.withoutHolds(func(h Hold) bool { return !now.At.Before(h.End(now.Jumps)) && !restoring })
 	if queued != nil && f.OwnReleaseWaits(now) == "" {
-		f = f.startQueued(now)
+		f = f.startQueued(now.At)
 	} else {
 		f = f.caughtUp(now)
 	}

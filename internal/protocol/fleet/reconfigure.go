@@ -25,7 +25,7 @@ func (on On) Check() error {
 
 // live returns the last release that has reached every cell, or that a rollback is bringing back to them. With none, it is the newest.
 func (f Fleet) live() Release {
-	if live, found := f.lastRelease(func(r Release) bool { return f.Progress.Reached(r.Number) || r.SkipsStops() }); found {
+	if live, found := f.lastRelease(f.hasBeenLive); found {
 		return live
 	}
 	return f.Newest()

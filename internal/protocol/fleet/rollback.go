@@ -24,6 +24,8 @@ type RollbackWish struct {
 	To int
 	// Secrets takes the secrets back too.
 	Secrets bool
+	// ByAdmin says that the operator may end an admin's pause.
+	ByAdmin bool
 }
 
 // RollbackPlan is what a rollback would do. It has names of settings and secrets, and no values.
@@ -48,6 +50,8 @@ type RollbackPlan struct {
 	Watched bool `json:"watched,omitempty"`
 	// MovesPaths says that its routes lead paths to other cells. It is then Watched, and waits to be accepted.
 	MovesPaths bool `json:"movesPaths,omitempty"`
+	// SideEffects is what it does besides making a release.
+	SideEffects
 
 	// release lacks its number and date.
 	release Release
@@ -119,6 +123,7 @@ func (f Fleet) PlanRollback(wish RollbackWish) (RollbackPlan, error) {
 	}
 	plan.release = Release{Digest: target.Digest, Config: config, RollbackTo: target.Number, Watched: plan.Watched, Cause: cause}
 	plan.release.Forced = plan.DisplacedMigration != 0 // Nothing but force gets past the Objection.
+	plan.SideEffects = f.sideEffectsOf(plan.release, wish.ByAdmin)
 	return plan, nil
 }
 
@@ -131,12 +136,15 @@ func (f Fleet) Rollback(to int, now time.Time) (Fleet, error) {
 	return f.ApplyRollback(plan, now), nil
 }
 
-// ApplyRollback makes the release of one of f's plans, and ends any pause that a deployer could lift.
+// ApplyRollback makes the release of one of f's plans, with its side effects.
 func (f Fleet) ApplyRollback(plan RollbackPlan, now time.Time) Fleet {
 	if plan.Unchanged {
 		return f
 	}
-	f.Paused = f.Paused && f.pauseOutlastsRollback()
+	if plan.EndsPause {
+		f = f.Unpaused()
+	}
+	f = f.withoutHolds(func(h Hold) bool { return slices.Contains(plan.EndsHolds, h.Group) })
 	return f.withRollback(plan, now)
 }
 

@@ -82,16 +82,17 @@ func (p RollbackPlan) Sentences() (sentences []string) {
 	say(p.DisplacedMigration > 0, "Its migration %d has been replaced, and some cells may lack it, so this takes --force.", p.DisplacedMigration)
 	say(p.MovesPaths, "Its routes lead paths to other cells, away from what has been written since. So it waits to be accepted, and is watched as a deploy is.")
 	say(p.Watched && !p.MovesPaths, "What it runs has not passed every stop, so it is watched as a deploy is.")
-	return sentences
+	return append(sentences, p.sentences()...)
 }
 
 // OwedRollback returns the latest bad release whose deploy asked for a rollback, unless one has followed, or a later release has reached every cell.
+// A catch-up is no such release, since it only repeats the one before.
 func (f Fleet) OwedRollback() (Release, bool) {
 	for _, r := range slices.Backward(f.Releases) {
 		switch {
 		case r.RollbackOnFailure && f.Verdict(r) != "":
 			return r, f.Progress.CompletedBefore(r.Number) != 0
-		case r.RollbackTo != 0, f.Progress.Reached(r.Number):
+		case r.RollbackTo != 0, f.Progress.Reached(r.Number) && !r.EndsHold:
 			return Release{}, false
 		}
 	}

@@ -53,7 +53,7 @@ func TestAPathChangesItsCellOnlyAtTheEndOfARolloutThatSaidSo(t *testing.T) {
 			case 4:
 				next, err = w.Hold(Hold{Group: "acme", Until: monday.Add(time.Hour)}, monday)
 			case 5:
-				next, err = w.Unhold("acme", monday)
+				next, err = w.Unhold("acme", at(monday))
 			case 6:
 				next.Progress = w.Progress.After(1+draw.IntN(w.Newest().Number), Judged{Verdict: "bad"})
 			default:
@@ -85,7 +85,7 @@ func TestAHoldAndAMoveOfPathsRefuseEachOther(t *testing.T) {
 	hold := func() Fleet { return testkit.Must(w.Hold(Hold{Group: "acme", Until: monday.Add(time.Hour)}, monday)) }
 	expect := func(next Fleet, want string) {
 		t.Helper()
-		if err := w.Permit(next, Actor{Admin: true}, Shortcuts{}, monday); !strings.Contains(fmt.Sprint(err), want) {
+		if err := w.Permit(next, Actor{Admin: true}, Shortcuts{}, at(monday)); !strings.Contains(fmt.Sprint(err), want) {
 			t.Errorf("got %v, want %q", err, want)
 		}
 	}

@@ -182,3 +182,24 @@ func TestAGroupsStageThatIsAddedInMidRolloutHasItsOwnWatch(t *testing.T) {
 		}
 	})
 }
+
+func TestTheEndOfAHoldLeavesTheAutomaticRollbackOn(t *testing.T) {
+	scenario(t, 3, func(b *testbed) {
+		b.set(func() { b.rate = 50 })
+		b.serveTeam(2, "")
+		b.holdFirmly("acme")
+		b.Run(20 * time.Second)
+		b.deploy("good2", fleet.Options{RollbackOnFailure: true})
+		b.awaitRelease(2)
+		b.unhold("acme")
+		b.awaitRelease(3)
+		b.set(func() { b.spoil = map[string]string{"good2": failing} })
+		for _, n := range b.holders() {
+			n.kill()
+		}
+		b.awaitRelease(4)
+		if to := b.record().Newest().RollbackTo; to != 1 {
+			t.Errorf("the fleet has gone back to release %d", to)
+		}
+	})
+}

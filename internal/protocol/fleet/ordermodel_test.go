@@ -346,14 +346,13 @@ func (m *teamModel) judge(f Fleet) Fleet {
 	return f
 }
 
-// control does one of the controller's deeds.
-func (m *teamModel) control() {
+// play does one of the controller's deeds.
+func (m *teamModel) play(deed string) {
 	f, newest := m.f, m.f.Newest()
 	if f.Progress.Rollout.Release != newest.Number {
 		f.Progress.Rollout = Rollout{Release: newest.Number}
 	}
 	goesOn := f.Verdict(newest) == "" && !f.IsHeldByPause() && !f.Progress.Reached(newest.Number)
-	deed := oneOf(m, "stop", "stop", "complete", "complete", "complete", "judge", "clear", "upkeep")
 	switch {
 	case deed == "stop" && goesOn:
 		f.Progress.Rollout.Passed = min(f.Progress.Rollout.Passed+1, len(f.Stages()))
@@ -389,10 +388,18 @@ func TestNoOrderPassesAGuardOrChangesWhatItDoesNotName(t *testing.T) {
 			w.do(w.EditSecrets(Edit{Set: map[string]string{"KEY": "0"}}, vault, monday))
 			w.deploy("first")
 			w.end()
+			if seed%3 == 0 { // Chance seldom ends a hold while a release is on trial.
+				w.do(w.Hold(Hold{Group: "acme", Until: monday.Add(time.Duration(2+seed%4) * time.Minute)}, monday))
+				w.Progress.Kept, m.heldOn = []Kept{{"acme", 1}}, w.Newest()
+			}
 			m.f, m.live, m.finished = w.Fleet, w.Newest(), map[code]bool{codeOf(w.Newest()): true}
+			if seed%6 == 0 {
+				m.take(m.f.Deploy("second", "", Options{RollbackOnFailure: true}, monday), "")
+				m.play("complete")
+			}
 			for step := 0; step < 120 && m.f.Newest().Number < keptReleases; step++ {
 				if m.now = m.now.Add(time.Minute); m.random.IntN(2) == 0 {
-					m.control()
+					m.play(oneOf(m, "stop", "stop", "complete", "complete", "complete", "judge", "clear", "upkeep", "upkeep"))
 				} else {
 					m.order()
 				}

@@ -23,14 +23,6 @@ func (on On) Check() error {
 	return nil
 }
 
-// live returns the last release that has reached every cell, or that a rollback is bringing back to them. With none, it is the newest.
-func (f Fleet) live() Release {
-	if live, found := f.lastRelease(f.hasBeenLive); found {
-		return live
-	}
-	return f.Newest()
-}
-
 // Reconfigure is Release for a change of settings, secrets or the fleet file. It also returns the rollback that it has made first, or
 // an Unchanged one. Trying that is the caller's duty. It decides on the rollback before it edits the record, and never takes one back.
 func (o Order) Reconfigure(f Fleet, now time.Time, change func(Fleet) (Fleet, error)) (next Fleet, back RollbackPlan, err error) {
@@ -55,7 +47,7 @@ func (o Order) Reconfigure(f Fleet, now time.Time, change func(Fleet) (Fleet, er
 
 // wayBack returns the rollback with which a change begins, or refuses a change that could mean either of two things.
 func (o Order) wayBack(f Fleet, change func(Fleet) (Fleet, error)) (RollbackPlan, error) {
-	none, live, newest := RollbackPlan{Unchanged: true}, f.live(), f.Newest()
+	none, live, newest := RollbackPlan{Unchanged: true}, f.inFront(), f.Newest()
 	if err := o.On.Check(); err != nil || o.On == OnNewest || newest.runs(live.Digest, live.Config) {
 		return none, err
 	}

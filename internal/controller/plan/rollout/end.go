@@ -103,7 +103,7 @@ func Baseline(f *diagnose.Fleet, saved *fleet.Baseline, claim *fleet.Claim, comp
 func (s *State) Undo() []action.Action {
 	bad, owed := s.f.Record.OwedRollback()
 	// Safeguard: a halted release does not cancel a rollback.
-	if !owed || bad.Number != s.Release && !s.Halted() {
+	if !owed || bad.Number != s.Release && !s.Halted() && s.Verdict == "" {
 		return nil
 	}
 	return []action.Action{{Kind: action.Rollback, Release: s.Release, Why: s.f.Record.Verdict(bad)}}

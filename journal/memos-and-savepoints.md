@@ -39,6 +39,7 @@ That one way serves both versions.
 
 A bundle of version 2 cannot call `forgetAll`, so rule 1 would break it when its host is upgraded. It keeps the rule of 0.5.0: an undone write drops all values, and any other undo drops those that only its savepoint had.
 We first dropped all after any undo, [which lost writes](bug-rules-for-memos-had-gaps.md). Version 1 was that of the package before 0.5.0. It is refused, with the commands that update the package.
+Since 0.7.0 version 2 is refused too, and its rule and its tests are gone.
 
 ## 3. An asynchronous savepoint that fails undoes its whole event
 

@@ -29,3 +29,6 @@ No way of counting those uses exists while the library hands out a `*sql.Tx`. Ea
 The goroutine always gets an error, so the manual has this as a limit.
 
 **Tests.** `TestWorkThatIsLostAfterItsHandlerCountsAsAnError` and `TestWorkThatAGoroutineLosesAfterItsHandlerCountsAsAnError`.
+
+**KN28.** The manual had lost that limit, and a tester (a model) showed ten late inserts with no line in the log. It has the limit again, with the way round: `sluice.Tx` logs a late call, so a goroutine should call it for each statement.
+We looked for a way once more, in Go's source, and found only a fourth that fails. A copy of the `sql.Tx` struct would not be marked as done, but it would go on using a connection that `database/sql` has given to another cell.

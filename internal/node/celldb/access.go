@@ -86,7 +86,7 @@ func (a *access) compile(c *conn, query string) (p prepared, _ error) {
 		return p, errors.Join(errSeveralStatements, statement.Close())
 	}
 	a.session.pool.statements.note(query)
-	p.Stmt, p.fills, p.steps = statement, slices.Clone(c.policy.fills), c.policy.steps
+	p.Stmt, p.fills, p.undoes = statement, slices.Clone(c.policy.fills), c.policy.undoes
 	for i := range p.BindCount() {
 		p.parameters = append(p.parameters, p.BindName(i+1))
 	}

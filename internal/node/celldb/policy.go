@@ -30,8 +30,8 @@ type policy struct {
 	denied string
 	// fills has the tables that the app's present call may insert into or update.
 	fills []string
-	// steps has those of what was compiled last.
-	steps steps
+	// undoes says that what was compiled last has a ROLLBACK TO.
+	undoes bool
 	// sawDDL says that compiled statements may no longer fit the schema. The options in the cell's optionTables count as part of that.
 	sawDDL       bool
 	optionTables []string
@@ -78,7 +78,7 @@ func (p *policy) authorize(action sqlite3.AuthorizerActionCode, first, second, s
 	}
 	// The tables that ANALYZE makes hold none of the app's data.
 	p.appDDL = p.appDDL || ddl && !strings.HasPrefix(first, "sqlite_stat")
-	p.steps = p.steps.with(action, first, second)
+	p.undoes = p.undoes || action == sqlite3.AUTH_SAVEPOINT && first == "ROLLBACK"
 	if (action == sqlite3.AUTH_INSERT || action == sqlite3.AUTH_UPDATE) && !slices.Contains(p.fills, first) {
 		p.fills = append(p.fills, first)
 	}

@@ -113,10 +113,7 @@ func (e *event) frame() []byte {
 }
 
 // withLag puts a frame before the event's that sets the guest's clock, if the event is a trial's.
-func (e *event) withLag(g *guest, frame []byte) []byte {
-	if g.version == wire.OldestVersion {
-		return frame
-	}
+func (e *event) withLag(frame []byte) []byte {
 	lag, inTrial := sealed.TakeLag(e.ctx)
 	if !inTrial {
 		return frame

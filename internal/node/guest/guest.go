@@ -23,11 +23,10 @@ type guest struct {
 	runtime *Runtime
 	lane    *lane
 	process launch.Guest
-	// calls belongs to the goroutine that is in read. That sets the protocol's version before the guest is ready.
-	calls   *bufio.Reader
-	version uint32
-	output  *output
-	tunnel  *tunnel
+	// calls belongs to the goroutine that is in read.
+	calls  *bufio.Reader
+	output *output
+	tunnel *tunnel
 
 	// Runtime.mu guards the rest.
 
@@ -43,7 +42,7 @@ type guest struct {
 	calling *event
 	// residents counts the cells whose residence it is.
 	residents int
-	// lastMemo is the number of the last value that the guest has been given to keep.
+	// lastMemo is the number of the last bag that the guest has been given to keep.
 	lastMemo int64
 	// recent has the last events, by their numbers, for code that outlives its event.
 	recent [256]pastEvent

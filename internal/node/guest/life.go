@@ -68,11 +68,11 @@ func (r *Runtime) failedToStart(l *lane, err error) {
 
 // greet takes in a guest's first frame.
 func (g *guest) greet(f *wire.Frame) error {
-	if g.version = f.Uint(); g.version < wire.OldestVersion || g.version > wire.Version {
-		return fmt.Errorf("it speaks version %d of the guests' protocol, and this host versions %d to %d: "+
-			"with the cluster's version of Sluice, run `sluice init --library` and `npm install` in the app's folder, and deploy it again", g.version, wire.OldestVersion, wire.Version)
+	if version := f.Uint(); version != wire.Version {
+		return fmt.Errorf("it speaks version %d of the guests' protocol, and this host version %d: "+
+			"with the cluster's version of Sluice, run `sluice init --library` and `npm install` in the app's folder, and deploy it again", version, wire.Version)
 	}
-	kinds, manifest, readOnlyMethods := f.Texts(), app.Manifest{Migrations: f.Texts(), NamesPages: true, OldGuests: g.version == wire.OldestVersion}, f.Texts()
+	kinds, manifest, readOnlyMethods := f.Texts(), app.Manifest{Migrations: f.Texts(), NamesPages: true}, f.Texts()
 	if slices.Contains(kinds, kindNames[app.OnRun]) {
 		manifest.Runs = f.Texts()
 	}

@@ -1,7 +1,6 @@
 package guest_test
 
 import (
-	"fmt"
 	"os"
 	"path/filepath"
 	"strings"
@@ -15,11 +14,6 @@ import (
 
 // withAccount serves an app whose handler has the given body. Its memos have one row, and an index has the same object.
 func withAccount(t *testing.T, body string, test func(*testing.T, *rig)) {
-	withAccountIn(t, func(string) {}, body, test)
-}
-
-// withAccountIn lets edit change the app's folder first.
-func withAccountIn(t *testing.T, edit func(dir string), body string, test func(*testing.T, *rig)) {
 	onEachNodeJS(t, func(t *testing.T, nodeJS tsapp.NodeJS) {
 		dir := tsapp.New(t)
 		tsapp.Write(dir, "src/index.ts", `
@@ -34,7 +28,6 @@ func withAccountIn(t *testing.T, edit func(dir string), body string, test func(*
 					if (path !== "balance") { `+body+` }
 					return Response.json(cell.sql.get("SELECT n FROM account").n);
 				} };`)
-		edit(dir)
 		r := emptyRig(t)
 		r.serving(Must(start(t, nodeJS, dir, r.Limits, &r.output)))
 		test(t, r)
@@ -178,64 +171,6 @@ func TestReadersInTwoGuestsEachLoadTheirMemosOnce(t *testing.T) {
 	})
 }
 
-// speak has the app in dir say that it speaks an older version of the protocol, and ask for its memos as version 2 does.
-func speak(version string) func(dir string) {
-	return func(dir string) {
-		const folder = "node_modules/sluice/dist/guest/"
-		wire := string(Must(os.ReadFile(filepath.Join(dir, folder, "wire.js"))))
-		tsapp.Write(dir, folder+"wire.js", strings.Replace(wire, "version = 3", "version = "+version, 1))
-		tsapp.Write(dir, folder+"memos.js", `import { Type } from "./wire.js";
-			const values = new Map(), ask = (run, action, key, bytes = 0) => run.call(run.frame(Type.memo).text(action).text(key).int(bytes));
-			export const drop = (frame) => values.delete(frame.int()), forget = (run, key) => ask(run, "forget", key), forgetAll = undefined;
-			export function memo(run, key, load, weigh) {
-				const number = ask(run, "use", key).int();
-				if (!values.has(number)) {
-					values.set(number, load());
-					ask(run, weigh ? "weighed" : "loaded", key, weigh?.() ?? 1);
-				}
-				return values.get(number);
-			}`)
-	}
-}
-
-func TestAReleaseThatSpeaksVersion2StillRuns(t *testing.T) {
-	withAccountIn(t, speak("2"), `const held = path === "large" ? all(cell, () => 2 ** 40)[0] : first(cell);
-		if (path === "undo") { cell.sql.run("SAVEPOINT s"); add(cell, held); cell.sql.run("ROLLBACK TO s; RELEASE s"); }
-		if (path === "forget") { held.n += 500; cell.forget("all"); cell.forget("first"); }
-		if (path === "large") { held.n++; await new Promise((resolve) => setTimeout(resolve, 20)); }
-		add(cell, first(cell));`, func(_ *testing.T, r *rig) {
-		r.Expect(r.call("a", "large", ""), "200 2")
-		for i, path := range []string{"", "undo", "", "forget", ""} {
-			r.Expect(r.call("a", path, ""), fmt.Sprint("200 ", i+3))
-		}
-	})
-}
-
-// The manual of version 2 says which values a ROLLBACK TO drops: all if it undoes a write, and else those that only its savepoint had.
-func TestVersion2KeepsAHeldMemoOverARollbackThatWroteNothing(t *testing.T) {
-	withAccountIn(t, speak("2"), `let held;
-		for (const step of (await request.text()).split(",")) {
-			if (step === "hold") held = all(cell)[0];
-			else if (step === "spoil") all(cell)[0].n += 500;
-			else if (step === "add") add(cell, all(cell)[0]);
-			else if (step === "add held") add(cell, held);
-			else cell.sql.run(step);
-		}`, func(_ *testing.T, r *rig) {
-		for i, c := range [][2]string{
-			{"hold,SAVEPOINT s,ROLLBACK TO s,add,add held", "2"},
-			{"hold,add,SAVEPOINT s,hold,SELECT 1; ROLLBACK TO s; RELEASE s,add,add held", "3"},
-			{"hold,SAVEPOINT s; INSERT INTO other VALUES (1); SAVEPOINT t,ROLLBACK TO t,add,add held", "2"},
-			{"SAVEPOINT s,hold,SAVEPOINT s,hold,ROLLBACK TO s,add,add held", "2"},
-			{"SAVEPOINT s,spoil,ROLLBACK TO S,add", "1"},
-			{"SAVEPOINT s,hold,RELEASE s,SAVEPOINT s,SAVEPOINT t,spoil,RELEASE t,ROLLBACK TO s,add", "1"},
-			{"hold,SAVEPOINT s,SAVEPOINT t,add,RELEASE t,ROLLBACK TO s,add", "1"},
-			{"hold,SAVEPOINT s,add,ROLLBACK TO s,RELEASE s,hold,SAVEPOINT s,ROLLBACK TO s,add,add held", "2"},
-		} {
-			r.Expect(r.call(CellName(i), "", c[0]), "200 "+c[1])
-		}
-	})
-}
-
 func TestAMemoWhoseLoadHasForgottenAllIsKeptAndGuarded(t *testing.T) {
 	withAccount(t, `const undo = (f) => { try { cell.transactionSync(() => { f(); throw new Error("on purpose"); }); } catch {} };
 		const account = () => cell.memo("account", () => { undo(() => {}); cell.forgetAll(); return cell.sql.get("SELECT n FROM account"); });
@@ -247,11 +182,12 @@ func TestAMemoWhoseLoadHasForgottenAllIsKeptAndGuarded(t *testing.T) {
 	})
 }
 
-func TestAReleaseThatSpeaksVersion1IsToldWhatToDo(t *testing.T) {
+func TestAReleaseThatSpeaksAnOlderVersionIsToldWhatToDo(t *testing.T) {
 	onEachNodeJS(t, func(t *testing.T, nodeJS tsapp.NodeJS) {
 		dir := tsapp.New(t)
 		tsapp.Write(dir, "src/index.ts", `export default { fetch() {} };`)
-		speak("1")(dir)
+		const wire = "node_modules/sluice/dist/guest/wire.js"
+		tsapp.Write(dir, wire, strings.Replace(string(Must(os.ReadFile(filepath.Join(dir, wire)))), "version = 3", "version = 2", 1))
 		if _, err := start(t, nodeJS, dir, launch.Limits{MemoryBytes: 1 << 30}, new(printed)); err == nil || !strings.Contains(err.Error(), "sluice init --library") {
 			t.Errorf("got %v", err)
 		}

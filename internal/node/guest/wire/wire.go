@@ -10,8 +10,8 @@ import (
 	"math"
 )
 
-// Version is that of the protocol. Releases that are deployed already may speak OldestVersion.
-const OldestVersion, Version = 2, 3
+// Version is that of the protocol.
+const Version = 3
 
 // Type says what a frame is.
 type Type uint8

@@ -211,3 +211,32 @@ func TestASocketIsClosedOnceItsPathLeadsElsewhere(t *testing.T) {
 		t.Errorf("the socket ended with %v", err)
 	}
 }
+
+func TestKN5ARepeatDoesNotOvertakeItsFirstTryAcrossRoutes(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t)
+	w.behind(rooms, "")
+	running, finish := make(chan struct{}), make(chan struct{})
+	defer close(finish)
+	w.Holder(2, func(_ context.Context, r *link.Request) *link.Response {
+		if r.Errand == link.KeyLook { // As a real node's, it finds no record of a handler that is running.
+			return couriertest.Answer("")
+		} else if r.Cell == "room.a" {
+			close(running)
+			<-finish
+		}
+		return couriertest.Answer("ran in " + r.Cell)
+	})
+	testkit.Eventually(t, "the second node has the cells", func() bool { return w.post("notes", "/rooms/b", "x").body == "ran in room.b" })
+	try := func() result {
+		r := w.request("notes", "/rooms/a", "x")
+		r.Header.Set("Idempotency-Key", "k")
+		return w.do(r)
+	}
+	go try()
+	<-running
+	w.moveRooms()
+	testkit.Eventually(t, "paths have their new cells", func() bool { return w.post("notes", "/rooms/b", "x").body == "ran in hall.b" })
+	repeat := try()
+	testkit.KnownIssue(t, repeat.status == http.StatusOK, "the first try is running in room.a, and the repeat %s", repeat.body)
+}

@@ -198,7 +198,7 @@ func (v *View) Confirm(ctx context.Context, request *link.Request, release int) 
 	r := v.router.known.Load()
 	// A release that is unknown here may have brought the first routes.
 	if r.Leased || release > r.Newest {
-		ctx, cancel := context.WithTimeout(ctx, request.Window.Left())
+		ctx, cancel := context.WithTimeout(ctx, request.TimeLeft(true))
 		defer cancel()
 		// The read that Choose has just waited for will do, however slow the store is.
 		var err error

@@ -127,7 +127,7 @@ func TestAReleaseThatHasRescuedEveryCellStillWaitsIfItMovesPaths(t *testing.T) {
 	s.Record.Releases[1].Config.Routes = paths.Table{{Path: "/rooms/{id}/*", Cell: "room.{id}"}}
 	s.Nodes, s.Mask = s.Nodes[:4], strings.Clone
 	for _, n := range s.Nodes {
-		n.Release, n.Report.Protocol = 2, paths.Since
+		n.Release = 2
 	}
 	s.save()
 	if d := s.save(); !s.Record.AwaitsAcceptance() || len(s.Record.Routing().Routes) > 0 {

@@ -15,9 +15,7 @@ const (
 	// MostRoutes, MostSegments and mostBytes bound a table, which each release in the fleet's record has a copy of.
 	MostRoutes, MostSegments = 32, 12
 	mostBytes                = 128
-	// Since is the protocol from which nodes take routed requests.
-	Since = 7
-	rest  = "*"
+	rest                     = "*"
 )
 
 // Route sends the paths that match Path to a cell. In Path, {name} stands for one segment, and a last * for any number. Cell may repeat the names.

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"sluice.dev/sluice/internal/base/clock"
+	"sluice.dev/sluice/internal/engine"
 	"sluice.dev/sluice/internal/protocol/lane"
 )
 
@@ -111,8 +112,9 @@ func (w *Writer) LeaseLapsed() bool {
 
 // Unfenced waits for proof that no fencer had given this node's ranges away when its clock.Wary read at.
 func (w *Writer) Unfenced(ctx context.Context, at time.Duration) error {
+	mayUseLease := engine.MayUseLease(ctx)
 	w.mu.Lock()
-	b := w.proofFor(at)
+	b := w.proofFor(at, mayUseLease && !w.strict)
 	w.mu.Unlock()
 	if b == nil {
 		return nil
@@ -121,8 +123,8 @@ func (w *Writer) Unfenced(ctx context.Context, at time.Duration) error {
 }
 
 // proofFor returns the batch that Unfenced must wait for, or nil. The caller holds mu.
-func (w *Writer) proofFor(at time.Duration) *batch {
-	if !w.strict {
+func (w *Writer) proofFor(at time.Duration, byLease bool) *batch {
+	if byLease {
 		// Safeguard: the read lease.
 		if at < w.leaseEnd() {
 			return nil

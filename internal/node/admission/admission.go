@@ -136,7 +136,7 @@ func (s *Server) checkDate(r *link.Request) *link.Response {
 func (s *Server) Serve(ctx context.Context, r *link.Request) (*link.Response, error) {
 	k := s.Kernel
 	if int64(len(r.Body)) > s.longestBody(r) && r.Errand == 0 {
-		return s.tooLarge(r), nil
+		return s.tooLarge(ctx, r), nil
 	}
 	if r.Errand == link.Question { // Its asker has been let in, and such askers may have all the room.
 		return s.Questions.Receive(ctx, r)
@@ -174,7 +174,7 @@ func (s *Server) Serve(ctx context.Context, r *link.Request) (*link.Response, er
 		if err != nil {
 			return nil, err
 		}
-		s.tried.Note(ctx, k, r, rejection)
+		s.tried.Note(ctx, k, q, rejection)
 		if rejection != nil {
 			s.Counts.Rejected.Add(1)
 			if s.OnRejected != nil {
@@ -211,22 +211,27 @@ func (s *Server) longestBody(r *link.Request) int64 {
 }
 
 // TooLarge answers a request whose body is over the release's limit. Gateways let it through only while another release allows it.
-func (s *Server) TooLarge(r *link.Request) *link.Response {
-	response := s.tooLarge(r)
+func (s *Server) TooLarge(ctx context.Context, r *link.Request) *link.Response {
+	response := s.tooLarge(ctx, r)
 	s.logIfFailed(r, response)
 	return response
 }
 
-func (s *Server) tooLarge(r *link.Request) *link.Response {
+func (s *Server) tooLarge(ctx context.Context, r *link.Request) *link.Response {
 	k := s.Kernel
 	if r.Node != k.Name {
 		return &link.Response{Outcome: link.Moved}
+	}
+	// The cell's holder may have another limit, and a later release.
+	stamp, err := k.StampHeld(engine.WithoutLease(ctx), r.Cell)
+	if err != nil {
+		return kernel.OutcomeOf(k.Refusal(err))
 	}
 	reason := reply.OverLimit("request", s.longestBody(r)).Error()
 	if k.Evidence.Tries(evidence.Body) {
 		k.Tell(r.Cell, refusal(r, reason))
 	}
-	answer := reply.Own(k.Stamp(), http.StatusRequestEntityTooLarge, reason)
+	answer := reply.Own(stamp, http.StatusRequestEntityTooLarge, reason)
 	if r.Socket.Op == link.SocketSend { // This closes the socket, which says nothing of what an earlier attempt did.
 		return answer.Response(r)
 	}

@@ -80,11 +80,15 @@ func TestRecordedAnswersNeitherOverfillNorLockACell(t *testing.T) {
 				w.Expect(Keyed(w.Request("a", "/grow?7000000"), "grow"), fmt.Sprintf("200 n=%d.", count))
 				expectWithinLimit(w, "a")
 
-				// A repeat gets the whole answer, or its status and the reason why not.
+				// A repeat gets the whole answer, or its status and the reason why not. Sluice's own 409 would mean a success.
+				shortened := c.status
+				if shortened == http.StatusConflict {
+					shortened = http.StatusGatewayTimeout
+				}
 				for i := 0; i < c.requests; i += c.requests / 50 {
 					got := <-w.Attempt(says(w, i, query))
 					whole := got.Status == c.status && len(got.Body) == c.bytes
-					if !whole && (got.Status != c.status || got.Header.Get("Sluice-Error") == "" || got.Header.Get("Sluice-Replayed") == "") {
+					if !whole && (got.Status != shortened || got.Header.Get("Sluice-Error") == "" || got.Header.Get("Sluice-Replayed") == "") {
 						t.Fatalf("repeat %d got %.100s, %v", i, Describe(got), got.Header)
 					}
 				}

@@ -15,9 +15,6 @@ func ProveForApp(ctx context.Context, proof engine.Proof) error {
 	return asUnproved(proof.WaitForApp(ctx))
 }
 
-// ProveUnfenced waits until the store has shown that the node's reads up to now were fresh, or fails with [ErrUnproved].
-func ProveUnfenced(ctx context.Context, e engine.Engine) error { return asUnproved(e.Renew(ctx)) }
-
 func asUnproved(err error) error {
 	if err != nil {
 		return fmt.Errorf("%w: %w", ErrUnproved, err)

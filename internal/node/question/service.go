@@ -82,10 +82,7 @@ func (s *Service) receiveOwn(ctx context.Context, r *link.Request) (*link.Respon
 	done := make(chan error, 1)
 	go func() {
 		var err error
-		if response, err = s.Receive(ctx, r); err == nil {
-			// The read lease is no proof here, since only another machine could show that this one's clocks have stood still.
-			err = kernel.ProveUnfenced(ctx, s.Kernel.Engine)
-		}
+		response, err = s.Receive(engine.WithoutLease(ctx), r)
 		done <- err
 	}()
 	select {

@@ -214,6 +214,8 @@ func Shortened(by Stamp, a Answer) Answer {
 		return Answer{RequestID: a.RequestID, Digest: a.Digest, Written: a.Written, Disposable: true}
 	case a.Digest == "" && status < http.StatusBadRequest: // Only the gateway repeats it, for a client that expects a first answer.
 		status = http.StatusGatewayTimeout
+	case a.Header.Get("Sluice-Error") == "":
+		status = ownFailure(status)
 	}
 	brief := Own(by, status, fmt.Sprintf("the request has run and got %d, but its cell had no room to keep that answer", a.Status))
 	if !AllowsBody(status) {

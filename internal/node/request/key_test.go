@@ -113,6 +113,18 @@ func TestARejectionSaysThatItsKeyHasBeenAdmittedBefore(t *testing.T) {
 	}
 }
 
+func TestARejectionVouchesForNothingIfItsFirstTryMayHaveHadOtherHeaders(t *testing.T) {
+	InWorld(t, tokenApp(), func(t *testing.T, w *World) {
+		w.Expect(with(Keyed(w.Request("a", "/"), "note-17"), "Token", "ada"), "200 n=1.")
+		time.Sleep(time.Second)
+		for _, key := range []string{"note-17", "unused"} { // A stranger cannot tell the two apart.
+			if got := w.Expect(with(Keyed(w.Request("a", "/"), key), "Token", "old"), "403").Header.Get("Sluice-Tried"); got != "false; within=0" {
+				t.Errorf("Sluice-Tried is %q for the key %s", got, key)
+			}
+		}
+	})
+}
+
 func TestARejectionVouchesForNoTimeBeforeItsCellCame(t *testing.T) {
 	InWorld(t, tokenApp(), func(t *testing.T, w *World) {
 		w.Expect(with(Keyed(w.Request("a", "/"), randomKey), "Token", "ada"), "200 n=1.")

@@ -64,7 +64,11 @@ func TestFailuresAreUndoneAndCounted(t *testing.T) {
 	w.Expect(long, "413 the request's body is over")
 
 	w.App.Migrations = append(w.App.Migrations, `nonsense`)
+	giver := w.Node
 	w.RollOut()
+	if got := giver.Admission.TooLarge(t.Context(), long); got.Outcome != link.Moved {
+		t.Errorf("a node that has given the cell away answers a long request with %s", Describe(got))
+	}
 	w.Expect(w.Request("a", "/"), "500 migration 2: ")
 	if traffic := w.Traffic(); traffic.MigrationFailures != 1 || traffic.Errors != 1 {
 		t.Errorf("after a failed migration: %+v", traffic)

@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/cespare/xxhash/v2"
@@ -34,12 +35,15 @@ type Tried struct {
 	newer, older map[uint64]bool
 	// turned is when older got its last key, and forgotten when the keys before those did. Each is zero if there were none.
 	turned, forgotten time.Time
+	// namesCallers says that Admit has named one. A repeat may then have other headers than its first try.
+	namesCallers atomic.Bool
 	// looks is made at its first use.
 	looks *rate.Limiter
 }
 
 // Note takes what Admit has made of a request. It tells a rejected one that it was admitted before, or else for how long it surely was not.
-func (t *Tried) Note(ctx context.Context, k *kernel.Live, r *link.Request, rejection *link.Response) {
+func (t *Tried) Note(ctx context.Context, k *kernel.Live, q *Attempt, rejection *link.Response) {
+	r := q.Request
 	text := r.Header.Get(keyHeader)
 	if text == "" || !isRandom(text) && !k.App.Has(app.OnAdmit) {
 		return
@@ -50,6 +54,9 @@ func (t *Tried) Note(ctx context.Context, k *kernel.Live, r *link.Request, rejec
 	// A client keeps its key as it follows a redirect, so only the second sum tells a repeat.
 	switch sum, repeat := xxhash.Sum64String(text+r.Cell), xxhash.Sum64String(text+r.Cell+"\n"+r.Method+" "+r.URI); {
 	case rejection == nil:
+		if q.caller != "" {
+			t.namesCallers.Store(true)
+		}
 		t.add(sum, repeat)
 	case rejection.Outcome == link.Answered:
 		known := t.knownFor(k.Engine.HeldFor(r.Cell))
@@ -58,6 +65,9 @@ func (t *Tried) Note(ctx context.Context, k *kernel.Live, r *link.Request, rejec
 			var err error
 			tried, err = t.lookInCell(ctx, k, r)
 			mayRepeat = tried || err != nil
+		}
+		if !isRandom(text) && t.namesCallers.Load() { // A try with other headers is not looked for, so nothing can be ruled out.
+			known = 0
 		}
 		rejection.Header.Set(triedHeader, "true")
 		if !tried {

@@ -115,7 +115,7 @@ func TransactFor[T any](l *Line, j kernel.Job[T]) (T, error) {
 	l.kernel.Stats.Touch()
 	result, proof, err := commitBetweenStalls(l.ctx, l.kernel, l.cell, j)
 	if err == nil {
-		err = kernel.Prove(l.ctx, proof)
+		err = kernel.Prove(engine.WithoutLease(l.ctx), proof)
 	}
 	return result, err
 }

@@ -166,9 +166,9 @@ func Transact(ctx context.Context, c *kernel.Call, f app.Closure) error {
 		return task.explain(err)
 	}
 	// The app's error may tell what it read, so it too waits for the proof.
-	err = kernel.Prove(ctx, proof)
+	err = kernel.Prove(engine.WithoutLease(ctx), proof)
 	if cause := context.Cause(ctx); err != nil && (errors.Is(cause, errLifeOver) || errors.Is(cause, errUnwanted)) { // Perhaps by this very transaction.
-		err = kernel.Prove(k.Context(), proof)
+		err = kernel.Prove(engine.WithoutLease(k.Context()), proof)
 	}
 	if err != nil {
 		return err

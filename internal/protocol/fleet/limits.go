@@ -23,7 +23,7 @@ func (l Limits) Lowered(earlier Limits) (lowered evidence.Limits) {
 	return lowered
 }
 
-// GatewayLimits returns the newest release's limits, with the largest body and message of any release that may have cells or is a standard for one.
+// GatewayLimits returns the newest release's limits, with the largest body, message and handler's time of any release that may have cells or is a standard for one.
 // A lower limit is then kept by the release's own nodes. So it reaches the canary first, and its refusals are evidence.
 func (f Fleet) GatewayLimits() Limits {
 	limits, first := f.Newest().Config.Limits, f.Progress.LastCompleted()
@@ -33,6 +33,7 @@ func (f Fleet) GatewayLimits() Limits {
 	for _, r := range f.Releases {
 		if r.Number >= first || f.Progress.Keeps(r.Number) {
 			limits.Body, limits.Message = max(limits.Body, r.Config.Limits.Body), max(limits.Message, r.Config.Limits.Message)
+			limits.Handler = max(limits.Handler, r.Config.Limits.Handler)
 		}
 	}
 	return limits

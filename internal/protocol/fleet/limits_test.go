@@ -20,6 +20,14 @@ func TestGatewaysKeepALowerLimitOnBodiesOnlyOnceItsReleaseHasSettled(t *testing.
 	}
 }
 
+func TestGatewaysWaitForTheLongestHandlerOfAnyReleaseThatHasCells(t *testing.T) {
+	usual := DefaultLimits().Handler
+	lowered := testkit.Must(serving(t).Apply(mustParse(t, smallest+"limits: {handler: 1s}"), "id", noon))
+	if rolling, settled := lowered.GatewayLimits().Handler, complete(lowered).GatewayLimits().Handler; rolling != usual || settled == usual {
+		t.Errorf("gateways wait for %v during the rollout, and for %v after it", rolling, settled)
+	}
+}
+
 func TestWhichLimitsSqueezeANode(t *testing.T) {
 	for change, want := range map[[2]Limits]bool{
 		{{Memory: 2}, {Memory: 1}}: true, {{Memory: 1}, {Memory: 2}}: false,

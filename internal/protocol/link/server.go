@@ -45,7 +45,7 @@ type Server struct {
 	// before that request or any later one of its link begins. It must not wait. Set it before the first link opens.
 	OnPause func(lost time.Duration)
 	// TooLarge, unless nil, answers a request whose body is over Limits.BodyBytes, and is not read. Set it before the first link opens.
-	TooLarge func(*Request) *Response
+	TooLarge func(context.Context, *Request) *Response
 	// Renew, unless nil, returns once the store has shown that the node was not fenced when it was called. Set it before the first link opens.
 	Renew func(context.Context) error
 
@@ -216,7 +216,7 @@ func (s *Server) attempt(ctx context.Context, w *wire, c *call, f frame, request
 	request.Body, request.SenderWall = f.body, w.sender.at(s.uptime())
 	if f.size > s.limits.BodyBytes {
 		if s.TooLarge != nil && request.Errand == 0 {
-			return s.TooLarge(request)
+			return s.TooLarge(ctx, request)
 		}
 		return refusal(fmt.Errorf("the request's body is over the node's limit of %d bytes", s.limits.BodyBytes))
 	}

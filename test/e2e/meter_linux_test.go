@@ -156,7 +156,11 @@ func TestLongErrorsLeaveACellWithinItsLimitAndWritable(t *testing.T) {
 		for first := range writers {
 			clients.Go(func() {
 				for key := first; key < 100; key += writers {
-					if a := send("/conflict", key); a.Status != http.StatusConflict || a.Header.Get("Sluice-Replayed") != replayed {
+					a, want := send("/conflict", key), http.StatusConflict
+					if replayed != "" && a.Header.Get("Sluice-Error") != "" { // Sluice's own 409 would mean a success.
+						want = http.StatusGatewayTimeout
+					}
+					if a.Status != want || a.Header.Get("Sluice-Replayed") != replayed {
 						t.Errorf("conflict %d got %d, %v", key, a.Status, a.Header)
 					}
 					if key >= 14 {

@@ -33,6 +33,7 @@ func (f Fleet) Apply(file File, id string, now time.Time) (Fleet, error) {
 		return f, err
 	}
 	f = f.withSpec(file.Spec)
+	f.LeaseReads = !file.StrictReads
 	config := f.Config
 	config.Limits, config.StrictReads, config.Routes = file.Limits, file.StrictReads, file.Routes
 	if file.Env != nil {
@@ -65,7 +66,13 @@ func (f Fleet) reconfigure(config Config, cause string, now time.Time) (Fleet, e
 // Deploy makes the next release. Any pause holds that too.
 func (f Fleet) Deploy(digest, cause string, options Options, now time.Time) Fleet {
 	f.Queued = nil
-	return f.add(Release{Digest: digest, Cause: cause, Options: options}, now)
+	return f.addProgram(Release{Digest: digest, Cause: cause, Options: options}, now)
+}
+
+// addProgram is add for a deploy. It reads as the fleet file says, whatever an earlier version or a rollback has left.
+func (f Fleet) addProgram(release Release, now time.Time) Fleet {
+	f.Config.StrictReads = !f.LeaseReads
+	return f.add(release, now)
 }
 
 // Edit is a change to a fleet's settings or secrets.

@@ -41,6 +41,8 @@ type Fleet struct {
 	Spec Spec `json:"spec,omitzero"`
 	// Config is what the next release will run with.
 	Config Config `json:"config,omitzero"`
+	// LeaseReads says that the fleet file has turned Config.StrictReads off.
+	LeaseReads bool `json:"leaseReads,omitempty"`
 	// Releases is the recent history, oldest first. It has every release from the
 	// last completed one on. The last is the one that the fleet should run.
 	Releases []Release `json:"releases,omitempty"`
@@ -109,9 +111,9 @@ type Config struct {
 	Secrets map[string]Sealed `json:"secrets,omitempty"`
 	Limits  Limits            `json:"limits"`
 	// StrictReads has each read wait for a batch that its node sends to the store afterwards, in place of the read lease.
-	// No pause of any clocks can then make a read stale. It is off because a read takes as long as a write: a median of
-	// 28 ms in place of 0.8 ms on a store like S3, and none is answered while the store is away. Turn it on if the machines of a
-	// node and a gateway can be suspended together, with all their clocks. See journal/strict-reads.md.
+	// No pause of any clocks can then make a read stale. A fleet file has it on by default. It has a read take as long as a
+	// write, and none is answered while the store is away. Turn it off only if no two machines can be suspended together, with
+	// all their clocks. journal/strict-by-default.md has what it costs.
 	StrictReads bool `json:"strictReads,omitempty"`
 	// Routes come from the fleet file. Assets is the digest of the archive that the last deploy brought, if any.
 	Routes paths.Table `json:"routes,omitempty"`

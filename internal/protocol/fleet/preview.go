@@ -74,7 +74,7 @@ func (f Fleet) DeployPreview(parent Fleet, o PreviewOrder, id string, now time.T
 	if limits.Storage == 0 || limits.Storage > quota.Storage {
 		limits.Storage = quota.Storage
 	}
-	f.Config.Limits, f.Config.StrictReads, f.Config.Shared = limits, parent.Config.StrictReads, parent.ForPreviews
+	f.Config.Limits, f.Config.StrictReads, f.Config.Shared = limits, !parent.LeaseReads, parent.ForPreviews
 	f.Config.Routes = parent.Config.Routes
 	if f, err = f.WithAssets(o.Assets); err != nil {
 		return f, err

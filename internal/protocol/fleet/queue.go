@@ -90,7 +90,7 @@ func (f Fleet) startQueued(now time.Time) Fleet {
 	// On a refusal, Release returns the fleet as it was.
 	f, _ = Order{Force: q.Release.Forced, Reported: q.Reported}.Release(f, func(f Fleet) (Fleet, error) {
 		f.Config.Assets = q.Release.Config.Assets
-		return f.add(q.Release, now), nil
+		return f.addProgram(q.Release, now), nil
 	})
 	return f
 }

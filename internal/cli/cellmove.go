@@ -13,6 +13,7 @@ import (
 	"sluice.dev/sluice/internal/protocol/cellmove"
 	"sluice.dev/sluice/internal/protocol/cluster"
 	"sluice.dev/sluice/internal/protocol/fleet"
+	"sluice.dev/sluice/internal/protocol/paths"
 )
 
 // cellMove is one run of `cell move`.
@@ -117,7 +118,17 @@ func checkMove(ctx context.Context, from, to admin.MoveEnd) error {
 		return err
 	}
 	there, err := admin.Describe.Call(ctx, to.Client, to.Cell.Ref)
-	return cmp.Or(err, checkFeeds(here.Feed, there.Feed))
+	return cmp.Or(err, checkFeeds(here.Feed, there.Feed), checkRoutes(here.Routes, there.Routes))
+}
+
+// checkRoutes refuses a new place at which a client that keeps its path would reach another cell.
+func checkRoutes(from, to paths.Table) error {
+	for _, move := range from.MovesTo(to) {
+		if move.HasOtherCell() {
+			return fmt.Errorf("the new fleet's routes send the paths of %s to other cells: give both fleets the same routes", printable(move.Route))
+		}
+	}
+	return nil
 }
 
 // checkFeeds refuses fleets that share a consumer. Each numbers a cell's entries by itself, so the old fleet's `delete` would hide the new one's entries.

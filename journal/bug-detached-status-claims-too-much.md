@@ -9,6 +9,8 @@
 **Fix.** The record says 504, and lets a GET or HEAD with the same key pass. `send` throws `UnknownOutcomeError` at once on a replayed 504, since no further try can learn more.
 Replacing the record when the app returns was rejected: that write would race the answer, and fail after a move.
 
+**A sibling**, which another tester (a model) saw. A panic after a saved `Transact` got Sluice's own 500, "no effect". It now gets 504 once the request has asked for any transaction (`TestAFailureAfterATransactionIsNotSaidToHaveHadNoEffect`).
+
 **Cost.** A repeat of a request that did finish is told "unknown" too.
 
 **Tests.** `TestNoStatusContradictsWhatRan`, `TestWhatFollowsADetachedRedirectIsNotToldThatNothingRan`, `TestARequestNeverRunsTwice`.

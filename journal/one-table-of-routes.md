@@ -34,7 +34,7 @@ A check before the first step was not enough. Cells also reach a release by resc
 A rollback used to move paths back at once, and an automatic one did that with nobody watching. It now waits for acceptance if a path would get another cell.
 The first draft counted every move. Then any rollback past an added route would have waited, though such a path only gets 404. So those do not count.
 
-A hold and a move refuse each other. But 0.6.0 may have left a group held on other routes, whose paths the upgrade must not move. So `Apart` stays for that case, and goes by the group's members, which are in the record.
+A hold and a move refuse each other. But 0.6.0 may have left a group held on other routes, whose paths the upgrade must not move. A rollback may move paths beside a hold too, since no hold must keep a bad release live. So `Apart` stays for those cases, and goes by the group's members, which are in the record.
 
 ## Older gateways
 

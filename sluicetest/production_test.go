@@ -93,3 +93,19 @@ func TestAMigrationThatHasFailedMayBeRepairedInPlace(t *testing.T) {
 	testkit.Must(0, fleet.Deploy(sluice.App{Handler: routes{}, Migrations: notes}))
 	expect(t, fleet, "/ada/notes", "200 ")
 }
+
+func TestAFleetFilesRoutesChooseTheCell(t *testing.T) {
+	app := sluice.App{Handler: http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		fmt.Fprint(w, sluice.Cell(r.Context()), " ", r.URL.EscapedPath())
+	})}
+	f := testkit.Must(sluicetest.Start(app, `{name: notes, routes: [{path: "/rooms/{id}/*", cell: "room.{id}"}]}`))
+	defer f.Close()
+	testkit.Must(0, f.Deploy(app))
+	request := testkit.Must(http.NewRequestWithContext(t.Context(), http.MethodGet, f.URL, nil))
+	request.URL.Opaque = "/rooms/a|b/c%2Fd"
+	response := testkit.Must(http.DefaultClient.Do(request))
+	defer response.Body.Close()
+	if got := string(testkit.Must(io.ReadAll(response.Body))); got != "room.a|b /rooms/a%7Cb/c%2Fd" {
+		t.Errorf("got %q", got)
+	}
+}

@@ -39,6 +39,7 @@ import (
 	"sluice.dev/sluice/internal/protocol/launch"
 	"sluice.dev/sluice/internal/protocol/lease"
 	"sluice.dev/sluice/internal/protocol/migration"
+	"sluice.dev/sluice/internal/protocol/paths"
 	"sluice.dev/sluice/internal/protocol/testclock"
 )
 
@@ -49,7 +50,7 @@ var everyCell = []keyspace.Range{keyspace.Root}
 
 // Fleet is a fleet of one node. Its methods are safe for concurrent use.
 type Fleet struct {
-	// URL is where clients reach the fleet: a request for a cell goes to URL + "/CELL/path".
+	// URL is where clients reach the fleet: a request for a cell goes to URL + "/CELL/path", unless the fleet has routes.
 	URL string
 
 	ctx         context.Context
@@ -93,7 +94,7 @@ func New(t testing.TB, app sluice.App) *Fleet {
 	return f
 }
 
-// Start starts a fleet, which must be closed. It has the limits that the text of a
+// Start starts a fleet, which must be closed. It has the limits and the routes that the text of a
 // fleet file sets, or the default ones if that is empty. Like a first
 // deploy, it fails if the migrations cannot be applied to an empty database.
 func Start(app sluice.App, fleetFile string) (_ *Fleet, err error) {
@@ -122,7 +123,7 @@ func Start(app sluice.App, fleetFile string) (_ *Fleet, err error) {
 		}
 	}()
 
-	described := fleet.Fleet{ID: name, Name: name, Releases: []fleet.Release{{Number: 1, Config: fleet.Config{Limits: file.Limits}}}}
+	described := fleet.Fleet{ID: name, Name: name, Releases: []fleet.Release{{Number: 1, Config: fleet.Config{Limits: file.Limits, Routes: file.Routes}}}}
 	_, err = record.Swap(f.ctx, record.Store{Bucket: whole, Clock: clock.System()}, fleet.Key(name), record.Record[fleet.Fleet]{}, described)
 	if err = errors.Join(err, testclock.Write(f.config.TestClock, 0), lease.Provision(f.ctx, record.Store{Bucket: f.store, Clock: clock.System()}, 0)); err != nil {
 		return nil, err
@@ -152,6 +153,7 @@ func (f *Fleet) startGateway(config gateway.Config) (err error) {
 	}
 	f.front = httptest.NewServer(&httputil.ReverseProxy{Transport: transport, Rewrite: func(r *httputil.ProxyRequest) {
 		r.Out.URL.Scheme, r.Out.URL.Host, r.Out.Host = "http", config.Listener.Addr().String(), name+".localhost"
+		r.Out.URL.RawPath = paths.Escaped(r.In.URL.RawPath)
 		// The proxy has dropped these, which a gateway passes on.
 		r.Out.URL.RawQuery = r.In.URL.RawQuery
 		for _, header := range []string{"Forwarded", "X-Forwarded-For", "X-Forwarded-Host", "X-Forwarded-Proto"} {

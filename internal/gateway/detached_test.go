@@ -8,6 +8,7 @@ import (
 	"strings"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"sluice.dev/sluice/internal/base/rpc"
 	"sluice.dev/sluice/internal/protocol/courier/couriertest"
@@ -106,5 +107,36 @@ func TestOnlyAWholeDetachedAnswerEndsInItsMark(t *testing.T) {
 				}
 			}
 		}
+	}
+}
+
+func TestACompressedDetachedAnswerIsMarkedToo(t *testing.T) {
+	head := &link.Response{Outcome: link.Answered, Status: http.StatusOK, Header: http.Header{link.StreamHeader: {"true"}, "Content-Encoding": {"gzip"}}}
+	w, _ := detaching(t, func(_ context.Context, _ int64, send func(...link.Piece)) error {
+		send(link.BegunPiece(), link.ResponsePiece(head), link.PartPiece([]byte("packed")), link.EndPiece())
+		return nil
+	})
+	r := w.request("notes", "/a/", "")
+	r.Header.Set("Accept", "*/*"+endMark+singleMark)
+	if got := w.do(r); got.header.Get(headerEncoding) != "gzip" || got.body == "packed" || got.body != "packed"+got.header.Get(headerMarkedEnd) {
+		t.Errorf("got %+v", got)
+	}
+}
+
+func TestQuietDetachedEventsGetComments(t *testing.T) {
+	head := &link.Response{Outcome: link.Answered, Status: http.StatusOK, Header: http.Header{link.StreamHeader: {"true"}, "Content-Type": {sse.ContentType}}}
+	w, _ := detaching(t, func(ctx context.Context, _ int64, send func(...link.Piece)) error {
+		send(link.BegunPiece(), link.ResponsePiece(head))
+		<-ctx.Done()
+		return nil
+	})
+	w.stop()
+	w.start(Config{PingTime: time.Millisecond})
+	r := w.request("notes", "/a/", "")
+	r.Header.Set("Accept", sse.ContentType)
+	response := testkit.Must(w.client.Do(r))
+	defer response.Body.Close()
+	if got, err := io.ReadAll(io.LimitReader(response.Body, 2)); string(got) != ":\n" {
+		t.Errorf("got %q, %v", got, err)
 	}
 }

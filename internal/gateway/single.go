@@ -17,6 +17,8 @@ const (
 	singleMark = ", sluice/exchange"
 	// endMark comes before that, or alone. It asks for a body without a length to end in the text of headerMarkedEnd.
 	endMark = ", sluice/end"
+	// headerEncoding stands for the Content-Encoding of such a body. No mark may follow what fetch decodes, so the client does that.
+	headerEncoding = "Sluice-Encoding"
 	// headerRedirect has the status of a redirect that was sent as 200.
 	headerRedirect = "Sluice-Redirect"
 	// headerEmpty says that the body's one byte stands for none.
@@ -56,7 +58,14 @@ type markedAnswer struct {
 func (a *markedAnswer) Unwrap() http.ResponseWriter { return a.ResponseWriter }
 
 func (a *markedAnswer) WriteHeader(status int) {
-	if header := a.Header(); hasBody(status) && canBeAddedTo(header) && !isOfEvents(header) {
+	header := a.Header()
+	canMark := hasBody(status) && header["Content-Length"] == nil && !isOfEvents(header)
+	if coding := header["Content-Encoding"]; canMark && len(coding) == 1 && (coding[0] == "gzip" || coding[0] == "deflate") {
+		header[headerEncoding] = coding
+		header.Del("Content-Encoding")
+		header.Add("Access-Control-Expose-Headers", headerEncoding)
+	}
+	if canMark && canBeAddedTo(header) {
 		a.mark = rand.Text()
 		header.Set(headerMarkedEnd, a.mark)
 		header.Set("Cache-Control", "no-store") // No other client may get it in this form.

@@ -84,7 +84,6 @@ func (n *Node) Report(ctx context.Context, order control.ReportOrder) (control.R
 	report.Build, report.LeaseReads = build.Version, n.followRoutes(order.Atlas)
 	report.TaskNodes = n.Features.Roster.Witness.Exchange(order.LiveTaskNodes)
 	report.DeadTaskNodes = n.Features.Roster.Witness.Dead()
-	report.OldGuests = n.Kernel.App.OldGuests
 	report.Purges, report.Spent = n.Purger.Filed(), n.FormFiles.Spent()
 	n.Surveyor.StartIfNeeded(report.Storage)
 	report.Migrations, report.Migrate = n.Kernel.Migrations.Report(order), n.Migrator.Obey(order, report.Storage, counted)

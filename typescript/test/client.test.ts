@@ -7,6 +7,7 @@ import { test, type TestContext } from "node:test";
 import { setImmediate } from "node:timers/promises";
 import { setFlagsFromString } from "node:v8";
 import { runInNewContext } from "node:vm";
+import { gzipSync } from "node:zlib";
 import { follow, send, UnknownOutcomeError } from "../src/client.js";
 
 type Step = (answer: ServerResponse) => unknown;
@@ -379,4 +380,12 @@ test("a repeat of a detached request ends at once as unknown", async (t) => {
 test("a redirect's bytes name the same path as they do to fetch", async (t) => {
   const { url } = await serve(t, masked(303, Buffer.from("/rooms/café?é").toString("latin1")), fromApp(200));
   assert.equal((await send(url)).url, `${url}rooms/caf%C3%A9?%C3%A9`);
+});
+
+test("a compressed body with a mark is decoded, even to nothing", async (t) => {
+  for (const plain of ["", "text"]) {
+    const header = { "Sluice-Node": "n", "Sluice-Marked-End": "MARK", "Sluice-Encoding": "gzip" };
+    const { url } = await serve(t, (answer) => answer.writeHead(200, header).end(Buffer.concat([gzipSync(plain), Buffer.from("MARK")])));
+    assert.equal(await (await send(url)).text(), plain);
+  }
 });

@@ -36,8 +36,6 @@ type Manifest struct {
 	Runs []string
 	// NamesPages says that the app gives every page its Content-Type, so that an answer without one is none.
 	NamesPages bool
-	// OldGuests is as in control.Report.
-	OldGuests bool
 	// BindsTimes says that the app can give a statement a time.Time, which the node then stores in the cell's form.
 	BindsTimes bool
 }

@@ -272,3 +272,12 @@ func TestNoStatusContradictsWhatRan(t *testing.T) {
 		}
 	}
 }
+
+func TestAFailureAfterATransactionIsNotSaidToHaveHadNoEffect(t *testing.T) {
+	w := NewWorld(t, serving(func(_ http.ResponseWriter, r *http.Request) {
+		Check(add(r.Context()))
+		panic("on purpose")
+	}))
+	want(t, w.Detach(w.Request("a", "/d")).Rest(), "504 the handler panicked")
+	w.Expect(w.Request("a", "/add"), "200 n=2")
+}

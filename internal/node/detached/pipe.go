@@ -31,8 +31,8 @@ func (p *pipe) send(piece link.Piece) error {
 }
 
 // finish ends an answer, given the app's failure.
-func (p *pipe) finish(to *link.Request, w *request.Streamer, failure error) {
-	whole, err := w.Close(failure)
+func (p *pipe) finish(to *link.Request, w *request.Streamer, failure error, mayHaveSaved bool) {
+	whole, err := w.Close(failure, mayHaveSaved)
 	switch {
 	case p.ctx.Err() != nil: // The app may have returned only for that.
 	case whole.Status != 0:

@@ -139,10 +139,10 @@ func (s *Server) serve(ctx context.Context, end context.CancelCauseFunc, q *requ
 	w := q.NewStreamer(func(a reply.Answer) error { return out.send(link.ResponsePiece(a.Response(q.Request))) }, func(part []byte) error { return out.send(link.PartPiece(part)) })
 	if earlier.Status != 0 {
 		w.Replay(earlier)
-		out.finish(q.Request, w, nil)
+		out.finish(q.Request, w, nil, false)
 		return
 	}
 	err = kernel.ErrGoexit
-	defer func() { out.finish(q.Request, w, err) }()
+	defer func() { out.finish(q.Request, w, err, task.MayHaveSaved()) }()
 	err = task.Run(ctx, end, q.Cause(), func(ctx context.Context, c *kernel.Call) error { return q.ServeDetached(ctx, c, w) })
 }

@@ -95,6 +95,7 @@ func (w *recorder) answer(from reply.Stamp, to *link.Request) (reply.Answer, err
 	}
 	if !to.Routed {
 		rootInCell(h, to.URI)
+		spellCellAsAsked(h, to)
 	}
 	if declared := h["Content-Length"]; len(declared) > 0 && to.Method != http.MethodHead && reply.AllowsBody(w.status) {
 		if length, err := strconv.Atoi(declared[0]); err != nil || length != len(w.body) {

@@ -19,6 +19,7 @@ import (
 	"sluice.dev/sluice/internal/node/sched"
 	"sluice.dev/sluice/internal/node/sockets"
 	"sluice.dev/sluice/internal/protocol/link"
+	"sluice.dev/sluice/internal/protocol/paths"
 )
 
 var (
@@ -150,7 +151,7 @@ func answerTo(from reply.Stamp, failure error, a reply.Answer) reply.Answer {
 
 func (q *Attempt) target() (*url.URL, error) {
 	_, rest := SplitURI(q.Request)
-	return url.ParseRequestURI(rest)
+	return url.ParseRequestURI(paths.Escaped(rest))
 }
 
 // event is the same in each repeat of the request.

@@ -5,6 +5,7 @@ import (
 	"strings"
 
 	"sluice.dev/sluice/internal/protocol/link"
+	"sluice.dev/sluice/internal/protocol/paths"
 )
 
 // SplitURI parts a request's URI into the cell's segment, which a routed one lacks, and what the app sees.
@@ -41,6 +42,30 @@ func rootInCell(h http.Header, uri string) {
 			rooted[i] = rootCookie(line, strings.ReplaceAll(prefix, ";", "%3B"), bare)
 		}
 		h["Set-Cookie"] = rooted
+	}
+}
+
+// spellCellAsAsked gives a full URL in the request's cell the same spelling of its name as the request and its cookies have.
+// To a browser, a cookie for /ada@example.com is none for /ada%40example.com.
+func spellCellAsAsked(h http.Header, r *link.Request) {
+	for _, name := range [...]string{"Location", link.LocationHeader} {
+		if len(h[name]) != 1 {
+			continue
+		}
+		scheme, rest, isFull := strings.Cut(h[name][0], "://")
+		host, uri, _ := strings.Cut(rest, "/")
+		uri, fragment, hasFragment := strings.Cut("/"+uri, "#")
+		isFleets := name == link.LocationHeader || strings.EqualFold(host, r.Host)
+		if !isFull || strings.ContainsAny(scheme, "/?#") || !isFleets || paths.FirstSegment(uri) != r.Cell {
+			continue
+		}
+		given, _ := splitURI(uri)
+		asked, _ := splitURI(r.URI)
+		to := scheme + "://" + host + strings.NewReplacer(`\`, "%5C", "#", "%23").Replace(asked) + uri[len(given):]
+		if hasFragment {
+			to += "#" + fragment
+		}
+		h.Set(name, to)
 	}
 }
 

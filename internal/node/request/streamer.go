@@ -148,7 +148,8 @@ func (w *Streamer) Replay(a reply.Answer) {
 }
 
 // Close takes the app's failure. If nothing has been sent, it returns the whole answer. Otherwise an error says that the body is broken off.
-func (w *Streamer) Close(failure error) (whole reply.Answer, _ error) {
+// Sluice's own 500 says that nothing took effect, so a failure is 504 if the app may have saved something.
+func (w *Streamer) Close(failure error, mayHaveSaved bool) (whole reply.Answer, _ error) {
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	defer func() { w.err = errAnswered }()
@@ -164,7 +165,7 @@ func (w *Streamer) Close(failure error) (whole reply.Answer, _ error) {
 		whole, failure = w.answer(true)
 	}
 	switch {
-	case errors.Is(failure, app.ErrProcessLost):
+	case errors.Is(failure, app.ErrProcessLost), failure != nil && mayHaveSaved:
 		return reply.Own(w.attempt.stamp, http.StatusGatewayTimeout, failure.Error()), nil
 	case failure != nil:
 		return reply.Own(w.attempt.stamp, http.StatusInternalServerError, failure.Error()), nil

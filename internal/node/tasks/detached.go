@@ -39,6 +39,9 @@ func (d *Detached) Join(c *kernel.Call) (life context.Context) {
 	return d.own.life
 }
 
+// MayHaveSaved reports whether the request has asked for a transaction, which no later failure undoes.
+func (d *Detached) MayHaveSaved() bool { return d.own.transacts.Load() }
+
 // Name implements app.Closure.
 func (*Detached) Name() string { return "Serve" }
 

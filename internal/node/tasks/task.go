@@ -56,6 +56,8 @@ type running struct {
 	life    context.Context
 	// deletes says that one of the task's transactions has asked to delete the cell.
 	deletes atomic.Bool
+	// transacts says that the task has asked for a transaction.
+	transacts atomic.Bool
 }
 
 // Go implements sluice.Go.
@@ -144,6 +146,7 @@ func Transact(ctx context.Context, c *kernel.Call, f app.Closure) error {
 		return errors.New("sluice.Transact is for tasks: App.Admit and App.OnSignal cannot touch the cell")
 	}
 	k := task.runner.kernel
+	task.transacts.Store(true)
 	// The goroutines that a transaction starts go on to serve other cells, so they must not inherit the task's label.
 	pprof.SetGoroutineLabels(context.Background())
 	defer pprof.SetGoroutineLabels(ctx)

@@ -14,7 +14,7 @@ import (
 type Routing struct {
 	// Routes are those of the last release to reach every cell, or of a rollback that is on its way.
 	Routes paths.Table `json:"routes,omitempty"`
-	// Apart is empty, unless Sluice 0.6.0 let a release move paths while a group was held.
+	// Apart is empty, unless a rollback, or any release under Sluice 0.6.0, has moved paths while a group was held.
 	Apart []HeldRoutes `json:"apart,omitempty"`
 	// Former has the last tables that were in force and led some path to another cell than Routes does, newest first.
 	// FormerRelease is the last release that had the first of them.

@@ -75,6 +75,26 @@ func (r Route) Problem() (key, want string) {
 
 func isDots(segment string) bool { return segment == "." || segment == ".." }
 
+// Escaped returns a URI with those bytes of its path escaped that clients send as they are, though no URL may have them, such as |.
+// Given one of those, net/url would encode the whole path anew, and so turn each %2F into a slash.
+func Escaped(uri string) string {
+	const allowed = "/%-_.~!$&'()*+,;=:@[]"
+	isAllowed := func(b byte) bool {
+		return 'a' <= b && b <= 'z' || 'A' <= b && b <= 'Z' || '0' <= b && b <= '9' || strings.IndexByte(allowed, b) >= 0
+	}
+	var escaped []byte
+	copied := 0
+	for i := 0; i < len(uri) && uri[i] != '?'; i++ {
+		if !isAllowed(uri[i]) {
+			escaped, copied = fmt.Appendf(escaped, "%s%%%02X", uri[copied:i], uri[i]), i+1
+		}
+	}
+	if copied == 0 {
+		return uri
+	}
+	return string(escaped) + uri[copied:]
+}
+
 // FirstSegment returns that of a path as a client sent it, decoded. It is empty if there is none, or it is encoded wrongly.
 func FirstSegment(uri string) string {
 	segment, ok := strings.CutPrefix(uri, "/")

@@ -24,7 +24,9 @@ import (
 )
 
 const (
-	format      = 1
+	// Commands that read only format 1 may restore a cell's runs without holding them.
+	format, oldestFormat = 2, 1
+
 	backupsPath = "backups/"
 	idLayout    = "20060102T150405.000Z"
 	parallel    = 32
@@ -215,8 +217,8 @@ func (a Archive) Open(ctx context.Context, id string) (b Backup, _ error) {
 	if err == nil {
 		err = json.Unmarshal(data, &b)
 	}
-	if err == nil && b.Format != format {
-		err = fmt.Errorf("backup %s has format %d, and this program reads %d", id, b.Format, format)
+	if err == nil && (b.Format < oldestFormat || b.Format > format) {
+		err = fmt.Errorf("backup %s has format %d, and this program reads %d to %d", id, b.Format, oldestFormat, format)
 	}
 	return b, err
 }

@@ -62,7 +62,7 @@ func StartRun(ctx context.Context, id, function string, input []byte) error {
 }
 
 // SignalRun gives a payload to one WaitFor of that event. If the run does not wait for it yet, the signal is kept until it does.
-// Those that a run leaves at its end go to its successor: a run that one of its own transactions has started under its id, or with its function.
+// Those that a run leaves at its end go to its successor: a run that one of its own transactions has started with its function, or while cancelling it.
 func SignalRun(ctx context.Context, id, event string, payload []byte) error {
 	return do(ctx, app.Effect{Op: app.SignalRun, Name: id, Topic: event, Data: payload})
 }

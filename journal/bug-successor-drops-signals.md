@@ -14,10 +14,10 @@
 | Refuse signals while a run is past its last wait. | Nobody knows that a wait was the last until the function returns. |
 | **They go to the run's successor.** | Chosen. |
 
-**Fix.** A successor is a run that the run's own transaction starts under its id, or else with its function. It gets the signals when the run ends, or its own successor does if it has ended too.
+**Fix.** A successor is a run that the run's own transaction starts with its function, or while cancelling it. Any other may be a child that waits for an approval of its own. It gets the signals when the run ends, or its own successor does if it has ended too.
 At first a cancel handed them over at once. An earlier child with the same function would then have had them in place of the successor that the same transaction went on to start.
 
 **What remains.** A run with no successor may end without waiting for a signal, and then no code exists that could take it. The table has why no later run may. The signals stay in the cell until the run is forgotten, and a restore brings back both.
 A successor with another id can take a newer signal before the run has returned.
 
-**Tests.** `TestEverySignalReachesARunOrItsSuccessors` draws pauses and moves for three ways to hand over. `TestANewJobGetsNoSignalOfTheLast` has the limit.
+**Tests.** `TestEverySignalReachesARunOrItsSuccessors` draws pauses and moves for four ways to hand over. `TestANewJobGetsNoSignalOfTheLast` has the limit.

@@ -13,7 +13,7 @@ import (
 	"sluice.dev/sluice/internal/bench/testcluster"
 )
 
-// A run waits for a signal. The last release's program cannot copy or restore it, and must not seem to. A backup's copy is held, and goes on when it is resumed.
+// A run waits for a signal. The last release's program, which has no function for it, copies and restores it. A backup's copy is held, and goes on when it is resumed.
 func TestNoCopyOfACellLeavesItsRunsOut(t *testing.T) {
 	old, agent := appOfLastRelease(t, "runless"), testcluster.Program(t, "./test/faults/agent", "")
 	t.Parallel()
@@ -39,26 +39,13 @@ func TestNoCopyOfACellLeavesItsRunsOut(t *testing.T) {
 
 	c.Run("rollback", "agents", "--wait")
 	backups := filepath.Join(dir, "backups")
-	c.Run("cell", "export", "agents", "bob", filepath.Join(dir, "bob.db"))
-	for _, command := range [][]string{{"cell", "export", "agents", "ada", filepath.Join(dir, "ada.db")}, {"backup", "create", "agents", backups}} {
-		if said, err := c.Rig.Run(c.Context(), command...); err == nil || !strings.Contains(string(said)+err.Error(), `cell "ada" has had runs`) {
-			t.Errorf("%q said %s, %v", command, said, err)
-		}
-	}
-
-	// Nor may it take the run back, since it would not hold it. Other cells go back as ever.
-	post("agents", "/ada/")
-	post("agents", "/eve/")
-	const refusal = "would let repeat their steps"
-	wantRefusal(t, c, refusal, "cell", "restore", "agents", "ada", "--before-release", "3")
-	c.Run("cell", "restore", "agents", "eve", "--before-release", "3")
-
-	c.Run("deploy", "agents", agent, "--wait")
 	c.Run("backup", "create", "agents", backups)
 	c.Run("deploy", "drill", old, "--wait")
-	wantRefusal(t, c, refusal, "backup", "restore", "drill", backups)
-	c.Run("deploy", "drill", agent, "--wait")
 	c.Run("backup", "restore", "drill", backups)
+	awaitRun("drill", "held")
+
+	c.Run("deploy", "agents", agent, "--wait")
+	c.Run("deploy", "drill", agent, "--wait")
 	post("drill", "/ada/nudge")
 	awaitRun("drill", "held")
 	post("agents", "/ada/nudge")

@@ -71,7 +71,8 @@ func Start(c *kernel.Call, id, function string, input []byte) error {
 		if r, err = table.Add(r); err != nil {
 			return err
 		}
-		return cmp.Or(table.Put(r, rundb.Journal, rundb.Item{Kind: rundb.Input, Data: input}), giveSignals(c, r, inherited), noteSuccessor(c, r))
+		noteStart(c, id)
+		return cmp.Or(table.Put(r, rundb.Journal, rundb.Item{Kind: rundb.Input, Data: input}), giveSignals(c, r, inherited))
 	})
 }
 

@@ -20,8 +20,8 @@
 //
 // # Signals
 //
-// A signal waits until a wait takes it. Those that a run leaves go to its successor: the run that one of its own transactions has
-// started under its id, or else the last that one has started with its function.
+// A signal waits until a wait takes it. Those that a run leaves go to its successor: a run that one of its own transactions has
+// started with its function, or while cancelling it.
 //
 // # Output
 //

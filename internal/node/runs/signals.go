@@ -65,7 +65,11 @@ func signalFor(c *kernel.Call, r rundb.Run) (_ rundb.Item, found bool, _ error) 
 }
 
 // starter is the state of a run's own transaction. While the app's code runs there, it has that run as the transaction found it.
-type starter struct{ rundb.Run }
+type starter struct {
+	rundb.Run
+	// started has the ids of the runs that the transaction has started, also under savepoints that it has undone.
+	started []string
+}
 
 // signalsToInherit returns the signals of a run that has ended, if its own transaction is starting the next run of its id.
 // Any other run of that id is a new job, which an approval that was meant for the last must not reach.
@@ -76,24 +80,37 @@ func signalsToInherit(c *kernel.Call, ended rundb.Run) ([]rundb.Item, error) {
 	return rundb.Of(c.DB).From(ended, rundb.Signals, 0)
 }
 
-// noteSuccessor makes a new run the successor of the run whose transaction has started it, if it has that run's function and another id.
-func noteSuccessor(c *kernel.Call, started rundb.Run) error {
-	own := kernel.StateIfAny[starter](c)
-	if own == nil || own.Function != started.Function || own.ID == started.ID {
-		return nil
+// noteStart is called for each new run.
+func noteStart(c *kernel.Call, id string) {
+	if own := kernel.StateIfAny[starter](c); own != nil {
+		own.started = append(own.started, id)
 	}
-	table := rundb.Of(c.DB)
-	r, err := table.Find(own.ID)
-	if err != nil || r.Nonce != own.Nonce {
-		return err
-	}
-	return cmp.Or(table.Clear(r, rundb.Successor), table.Append(r, rundb.Successor, rundb.Item{Name: started.ID}))
 }
 
-// bequeathIfCancelled is called when the app's code in a run's transaction is over, and so has named the run's successor.
-func bequeathIfCancelled(c *kernel.Call, was rundb.Run) error {
-	r, err := rundb.Of(c.DB).Find(was.ID)
-	if err != nil || r.Nonce != was.Nonce || isLive(r) {
+// chooseSuccessor is called when the app's code in a run's transaction is over. The successor is the last run that the transaction
+// has started with the run's function. If the transaction has cancelled its run and started no such run, any function will do.
+func chooseSuccessor(c *kernel.Call) error {
+	table, state := rundb.Of(c.DB), kernel.State[starter](c)
+	own := *state
+	*state = starter{}
+	r, err := table.Find(own.ID)
+	if err != nil || r.Nonce != own.Nonce { // A run of the same id has inherited its signals.
+		return err
+	}
+	var successor rundb.Run
+	for _, id := range own.started {
+		next, err := table.Find(id)
+		if err != nil {
+			return err
+		}
+		if isLive(next) && id != r.ID && (next.Function == r.Function || !isLive(r) && successor.Function != r.Function) {
+			successor = next
+		}
+	}
+	if successor.Number != 0 {
+		err = cmp.Or(table.Clear(r, rundb.Successor), table.Append(r, rundb.Successor, rundb.Item{Name: successor.ID}))
+	}
+	if err != nil || isLive(r) {
 		return err
 	}
 	return bequeathSignals(c, r)
@@ -102,7 +119,7 @@ func bequeathIfCancelled(c *kernel.Call, was rundb.Run) error {
 // bequeathSignals gives the signals that a run has left at its end to its successor. Without one, they stay until the run is forgotten.
 func bequeathSignals(c *kernel.Call, ended rundb.Run) error {
 	if own := kernel.StateIfAny[starter](c); own != nil && own.Nonce == ended.Nonce {
-		return nil // See bequeathIfCancelled.
+		return nil // It is left to chooseSuccessor.
 	}
 	table := rundb.Of(c.DB)
 	heir, err := heirOf(table, ended)

@@ -27,17 +27,21 @@ func relay() App {
 			}
 		}
 		_, err := run.Transact(ctx, "again", func(ctx context.Context) ([]byte, error) {
-			next := run.ID() + "+"
+			next, function := run.ID()+"+", "agent"
+			if string(way) == "new function" && len(next)%2 == 0 {
+				function = "twin"
+			}
 			if string(way) == "same id" {
 				next = run.ID()
 			}
 			if string(way) != "return" {
 				Check(sluice.CancelRun(ctx, run.ID()))
 			}
-			return nil, sluice.StartRun(ctx, next, "agent", way)
+			return nil, sluice.StartRun(ctx, next, function, way)
 		})
 		return err
 	})
+	app.Runs["twin"] = app.Runs["agent"]
 	others := app.Handler
 	app.Handler = http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		text, says := strings.CutPrefix(r.URL.Path, "/say/")
@@ -53,8 +57,8 @@ func relay() App {
 }
 
 func TestEverySignalReachesARunOrItsSuccessors(t *testing.T) {
-	for seed := range uint64(9) {
-		way := []string{"same id", "cancel", "return"}[seed%3]
+	for seed := range uint64(12) {
+		way := []string{"same id", "cancel", "return", "new function"}[seed%4]
 		t.Run(fmt.Sprint(way, seed), func(t *testing.T) {
 			InWorld(t, relay(), func(t *testing.T, w *World) {
 				w.Linked = true

@@ -42,8 +42,7 @@ func (l *leg) transact(c *kernel.Call, name string, f app.Closure) (app.Reply, e
 			}); err != nil {
 				return transacted{}, err
 			}
-			kernel.State[starter](in).Run = rundb.Run{}
-			if err := bequeathIfCancelled(in, r); err != nil {
+			if err := chooseSuccessor(in); err != nil {
 				return transacted{}, err
 			}
 			return l.recordIn(in, entryOf(rundb.Transact, name, out.Result, nil))

@@ -12,27 +12,30 @@ import (
 )
 
 func TestFLOW3ASignalThatItsRunNeverAwaitsReachesAWait(t *testing.T) {
-	inWorld(t, func(t *testing.T, w *World, _ *service) {
+	var state, got string
+	inWorld(t, func(_ *testing.T, w *World, _ *service) {
 		start(w, "wait:1 step:10")
 		time.Sleep(5 * time.Second)
 		post(w, "/signal", "yes", "200")
 		time.Sleep(time.Minute)
-		got := Describe(<-w.Attempt(w.Script("x", `SELECT count(*) FROM log WHERE text LIKE 'yes%'`)))
-		testkit.KnownIssue(t, got == "200 0." && listed(w).State == "done", "the run is %s, and the count of signals that it took is %s", listed(w).State, got)
+		state, got = listed(w).State, Describe(<-w.Attempt(w.Script("x", `SELECT count(*) FROM log WHERE text LIKE 'yes%'`)))
 	})
+	testkit.KnownIssue(t, got == "200 0." && state == "done", "the run is %s, and the count of signals that it took is %s", state, got)
 }
 
 func TestFLOW8AStepThatNeverEndsCountsAgainstItsRelease(t *testing.T) {
-	inWorld(t, func(t *testing.T, w *World, _ *service) {
+	var calls uint64
+	inWorld(t, func(_ *testing.T, w *World, _ *service) {
 		start(w, "step:1000000")
 		time.Sleep(long)
-		calls := w.Series()["tasks"].Calls
-		testkit.KnownIssue(t, calls == 0, "after %v the evidence has %d calls", long, calls)
+		calls = w.Series()["tasks"].Calls
 	})
+	testkit.KnownIssue(t, calls == 0, "after %v the evidence has %d calls", long, calls)
 }
 
 // The step's progress makes a goroutine write. In a replay the goroutine has the result at once, and writes between the calls.
 func TestKN9AGoroutineThatWritesBesideAStepWritesOnce(t *testing.T) {
+	var got string
 	InWorld(t, agent(func(ctx context.Context, run *sluice.Run, _ []byte) error {
 		written, began := make(chan error, 1), false
 		write := func() { written <- run.Write(ctx, "token") }
@@ -46,13 +49,13 @@ func TestKN9AGoroutineThatWritesBesideAStepWritesOnce(t *testing.T) {
 			go write()
 		}
 		return cmp.Or(err, <-written)
-	}), func(t *testing.T, w *World) {
+	}), func(_ *testing.T, w *World) {
 		w.Linked = true
 		start(w, "")
 		time.Sleep(time.Second)
 		rollOut(w)
 		expectState(w, time.Minute, "done")
-		got := Describe(<-w.Attempt(w.Script("x", `SELECT count(*) FROM _sluice_run_items WHERE list = 'output'`)))
-		testkit.KnownIssue(t, got != "200 1.", "the count of chunks is %s", got)
+		got = Describe(<-w.Attempt(w.Script("x", `SELECT count(*) FROM _sluice_run_items WHERE list = 'output'`)))
 	}, WithGrace)
+	testkit.KnownIssue(t, got != "200 1.", "the count of chunks is %s", got)
 }

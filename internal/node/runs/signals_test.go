@@ -14,12 +14,15 @@ import (
 	. "sluice.dev/sluice/internal/node/nodetest"
 )
 
+// pause lets signals and moves come between a run's calls. A slow store would too, but a transaction that waits for a move holds a mutex, which stops virtual time.
+const pause = 70 * time.Millisecond
+
 // relay is an app whose run notes two signals, and then hands over in the way that its input names. /say signals the newest run.
 func relay() App {
 	app := agent(func(ctx context.Context, run *sluice.Run, way []byte) error {
 		for range 2 {
 			text, err := run.WaitFor(ctx, "go", 0)
-			if err == nil {
+			if time.Sleep(pause); err == nil {
 				err = note(ctx, run, string(text))
 			}
 			if err != nil {
@@ -39,6 +42,7 @@ func relay() App {
 			}
 			return nil, sluice.StartRun(ctx, next, function, way)
 		})
+		time.Sleep(pause)
 		return err
 	})
 	app.Runs["twin"] = app.Runs["agent"]
@@ -63,7 +67,6 @@ func TestEverySignalReachesARunOrItsSuccessors(t *testing.T) {
 			InWorld(t, relay(), func(t *testing.T, w *World) {
 				w.Linked = true
 				random := rand.New(rand.NewPCG(seed, 0))
-				w.Store.Latency.Store(int64(30 * time.Millisecond))
 				start(w, way)
 				var said []string
 				for i := range 26 {
@@ -74,9 +77,10 @@ func TestEverySignalReachesARunOrItsSuccessors(t *testing.T) {
 						rollOut(w)
 					case 1:
 						time.Sleep(time.Second)
+					default:
+						time.Sleep(time.Duration(random.IntN(60)) * time.Millisecond)
 					}
 				}
-				w.Store.Latency.Store(0)
 				time.Sleep(time.Minute)
 				order := "rowid"
 				if way == "return" { // The successor is under way before the run has ended.

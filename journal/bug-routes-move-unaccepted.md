@@ -11,7 +11,9 @@ For 12 minutes after a gateway learns of a move, it asks the path's former cells
 
 **Cost.** A keyed request for a moved path makes one more read in that time, and gets 503 if the former cell cannot be asked.
 
-**What is left.** A first try that is still running in the old cell has no record yet. So a repeat that overtakes it, in the seconds after a change, runs in the new cell too.
+At first the look was a read, and missed a first try whose handler was still running. It now waits behind the cell's queue (`TestARepeatInAnotherCellGetsTheAnswerOfAFirstTryThatWasStillRunning`).
+
+**What is left.** A first try that is held up before that queue, as by a paused gateway or a slow `Admit`, has no record yet. A repeat that overtakes it runs in the new cell too.
 A fence in the old cell would close the gap. It would take a write for each keyed request, and a call that programs of 0.6.0 lack, so it was not built.
 
 **Tests.** `TestAPathThatLosesItsCellHoldsAReleaseThatIsNotCompared`, `TestAReleaseThatHasRescuedEveryCellStillWaitsIfItMovesPaths`, `TestARollbackWaitsOnlyIfPathsGetOtherCells`, `TestARepeatCarriesItsKeyFromThePathsFormerCell`,

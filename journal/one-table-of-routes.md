@@ -50,4 +50,5 @@ Gateways of 0.5.0 have [an entry of their own](bug-old-gateway-ignores-routes.md
 
 ## What is left
 
-A socket is closed when its gateway learns of the change. A gateway that is cut off from the leader, and gets no request for that fleet, learns late.
+A socket is closed when its gateway learns of the change, and keeps the lease renewed for that. It outlasts a store that is away, so a gateway that reaches neither store nor leader learns late.
+So does one that is cut off from the leader at a fleet's first routes, until it gets a request.

@@ -79,7 +79,7 @@ func (t *tenant) formerKeyRecords(ctx context.Context, r *http.Request, cells []
 	key := r.Header.Get("Idempotency-Key")
 	for _, cell := range cells {
 		if key != "" && err == nil && keyspace.CheckName(cell) == nil {
-			records, err = t.lookUpKey(ctx, link.NewKeyLook(cell, key, records))
+			records, err = t.lookUpKey(ctx, link.NewKeyLook(cell, key, records).Behind())
 		}
 	}
 	return records, err

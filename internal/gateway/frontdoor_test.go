@@ -219,7 +219,7 @@ func TestKN5ARepeatDoesNotOvertakeItsFirstTryAcrossRoutes(t *testing.T) {
 	running, finish := make(chan struct{}), make(chan struct{})
 	defer close(finish)
 	w.Holder(2, func(_ context.Context, r *link.Request) *link.Response {
-		if r.Errand == link.KeyLook { // As a real node's, it finds no record of a handler that is running.
+		if r.Errand == link.KeyLook { // The first try is held up on its way to the cell, as by a paused gateway or a slow Admit.
 			return couriertest.Answer("")
 		} else if r.Cell == "room.a" {
 			close(running)
@@ -238,5 +238,5 @@ func TestKN5ARepeatDoesNotOvertakeItsFirstTryAcrossRoutes(t *testing.T) {
 	w.moveRooms()
 	testkit.Eventually(t, "paths have their new cells", func() bool { return w.post("notes", "/rooms/b", "x").body == "ran in hall.b" })
 	repeat := try()
-	testkit.KnownIssue(t, repeat.status == http.StatusOK, "the first try is running in room.a, and the repeat %s", repeat.body)
+	testkit.KnownIssue(t, repeat.status == http.StatusOK, "the first try is on its way to room.a, and the repeat %s", repeat.body)
 }

@@ -3,6 +3,7 @@ package request
 import (
 	"bytes"
 	"context"
+	"errors"
 	"net/http"
 	"slices"
 	"time"
@@ -33,6 +34,12 @@ type keyRecord struct {
 
 // LookUpKey answers a link.KeyLook. It only reads, and its answer is for the gateway alone: App.Admit has not seen the request.
 func LookUpKey(ctx context.Context, k *kernel.Live, r *link.Request) *link.Response {
+	if r.IsBehind() {
+		nothing := kernel.Job[bool]{Blind: true, Run: func(*kernel.Call) (bool, error) { return true, nil }}
+		if _, _, err := kernel.Commit(ctx, k, sched.Request, r.Cell, nothing); err != nil && !errors.As(err, new(kernel.FencedError)) {
+			return kernel.OutcomeOf(err)
+		}
+	}
 	q := &Attempt{Request: r, program: k.Program, key: key{stem: stemOf(r.Header.Get(keyHeader))}}
 	records, proof, err := kernel.Read(ctx, k, sched.Request, r.Cell, kernel.ReadJob[[]byte]{Job: kernel.Job[[]byte]{Run: q.look}})
 	if err == nil {

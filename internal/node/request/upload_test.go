@@ -186,3 +186,22 @@ func TestASlowRepeatIsRedirectedOnlyWhileItsWriteIsKnown(t *testing.T) {
 		})
 	}
 }
+
+func TestARepeatInAnotherCellGetsTheAnswerOfAFirstTryThatWasStillRunning(t *testing.T) {
+	app := Counter(nil)
+	counter := app.Handler
+	app.Handler = http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		time.Sleep(time.Second)
+		counter.ServeHTTP(w, r)
+	})
+	InWorld(t, app, func(_ *testing.T, w *World) {
+		w.Expect(w.Request("a", "/"), "200 n=1.")
+		first, repeat := Keyed(w.Request("a", "/"), "k"), Keyed(w.Request("a", "/"), "k")
+		answered := w.Attempt(first)
+		synctest.Wait()
+		repeat.Cell = "b"
+		repeat.CarryKeyRecords(w.Expect(link.NewKeyLook("a", "k", nil).Behind(), "200 ").Body)
+		w.Expect(repeat, "200 n=2.")
+		<-answered
+	})
+}

@@ -13,6 +13,18 @@ func NewKeyLook(cell, key string, known []byte) *Request {
 	return &Request{Cell: cell, Errand: KeyLook, Header: http.Header{"Idempotency-Key": {key}}, keyRecords: known}
 }
 
+// behindHeader marks a look that is Behind. A node of 0.6.0 ignores it.
+const behindHeader = "Sluice-Behind"
+
+// Behind has a KeyLook wait for the requests that its cell has queued, since one of them may be the first try.
+func (r *Request) Behind() *Request {
+	r.Header.Set(behindHeader, "true")
+	return r
+}
+
+// IsBehind is for a KeyLook.
+func (r *Request) IsBehind() bool { return r.Header[behindHeader] != nil }
+
 // CarryKeyRecords has the request take along the Body of the last KeyLook's answer.
 func (r *Request) CarryKeyRecords(records []byte) { r.keyRecords = records }
 

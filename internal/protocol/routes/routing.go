@@ -66,6 +66,8 @@ type router struct {
 
 	mu      sync.Mutex
 	watches map[*pathWatch]struct{}
+	// isKept says that keepLease is running.
+	isKept bool
 }
 
 // pathWatch stands for a connection that stays with the cell of its path.
@@ -224,10 +226,29 @@ func (v *View) WatchPath(uri, cell string, moved func()) (stop func()) {
 		r.watches = map[*pathWatch]struct{}{}
 	}
 	r.watches[w] = struct{}{}
-	r.check(w)
+	if r.check(w); !r.isKept {
+		r.isKept = true
+		go v.keepLease()
+	}
 	return func() {
 		r.mu.Lock()
 		defer r.mu.Unlock()
 		delete(r.watches, w)
+	}
+}
+
+// keepLease renews the lease for as long as there are watches, since those bring no requests that would.
+func (v *View) keepLease() {
+	r, watch := &v.router, v.table.store.Clock
+	isWatched := func() bool {
+		r.mu.Lock()
+		defer r.mu.Unlock()
+		r.isKept = len(r.watches) > 0
+		return r.isKept
+	}
+	for clock.Sleep(v.life, watch, renewAfter) == nil && isWatched() {
+		if v.HasHadRoutes() {
+			_, _ = v.leasedRouting(v.life, watch.Wary()) // Connections outlast a store that is away.
+		}
 	}
 }

@@ -218,3 +218,21 @@ func TestAPathsFormerCellIsNamedForAsLongAsItHasKeys(t *testing.T) {
 		}
 	})
 }
+
+func TestAGatewayThatHearsNothingStillEndsAWatchWhosePathHasMoved(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		p := newPad(t, roomsIn("room"))
+		g := p.startGateway()
+		g.hear(p.Fleet)
+		var moved atomic.Bool
+		defer testkit.Must(g.view()).WatchPath("/rooms/a", "room.a", func() { moved.Store(true) })()
+		p.release(roomsIn("hall"))
+		if time.Sleep(time.Minute); moved.Load() {
+			t.Error("it has ended before the rollout")
+		}
+		p.complete()
+		if time.Sleep(fleet.DomainLease); !moved.Load() {
+			t.Error("it has outlasted the lease")
+		}
+	})
+}

@@ -224,6 +224,11 @@ func (r *rotation) rewriteContexts() error {
 		if err != nil || !slices.Contains(r.file.Credentials(cluster.Admin).Tokens(), found.Credentials.Token) {
 			continue
 		}
+		// A fork begins with its original's token, so only the addresses tell their files apart.
+		if !slices.ContainsFunc(found.Admin, func(addr string) bool { return slices.Contains(r.cluster.Admin, addr) }) {
+			r.note("%s names other controllers, so it keeps its token", path)
+			continue
+		}
 		if found.Credentials = root.Credentials; found.Store.SecretKey != "" && found.Store.SecretKey == r.file.Previous.SecretKey {
 			found.Store.AccessKey, found.Store.SecretKey, found.Store.Pin = r.file.Store.AccessKey, r.file.Store.SecretKey, r.file.Store.Pin
 		}

@@ -211,3 +211,18 @@ func TestAQueryOfColdCellsKeepsToItsBudget(t *testing.T) {
 		t.Errorf("%d cells, whose bytes are a second's budget, were read in %v", read, took)
 	}
 }
+
+func TestAQueryCountsAMovingCellInOneFleetOnly(t *testing.T) {
+	InWorld(t, Counter(nil), func(t *testing.T, w *World) {
+		east, west := MoveEnd{World: w, Name: "east", Cell: "a"}, MoveEnd{World: w.Elsewhere(), Name: "west", Cell: "a"}
+		w.Expect(w.Request("a", "/"), "200 n=1.")
+		counted := map[string][2]int{}
+		east.Around = func(name string, call func(context.Context) error) error {
+			counted[name] = [2]int{query(w, `SELECT 1`).Done, query(west.World, `SELECT 1`).Done}
+			return call(t.Context())
+		}
+		if Check(east.MoveTo(west).Run(t.Context())); counted["leave"] != [2]int{1, 0} || counted["clear"] != [2]int{0, 1} {
+			t.Errorf("before each call, the fleets count %v", counted)
+		}
+	})
+}

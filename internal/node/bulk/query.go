@@ -16,6 +16,7 @@ import (
 	"sluice.dev/sluice/internal/base/record"
 	"sluice.dev/sluice/internal/engine"
 	"sluice.dev/sluice/internal/node/celldb"
+	"sluice.dev/sluice/internal/node/celldb/fencedb"
 	"sluice.dev/sluice/internal/node/command"
 	"sluice.dev/sluice/internal/node/kernel"
 	"sluice.dev/sluice/internal/node/snapshot"
@@ -178,6 +179,9 @@ func (s *Server) queryCopy(ctx context.Context, q cellops.BatchQuery, cell engin
 
 // rowsOf may write to the session, which is never committed.
 func (s *Server) rowsOf(ctx context.Context, q cellops.BatchQuery, db *celldb.Session) (outcome cellops.CellOutcome, err error) {
+	if fence, err := fencedb.Of(db).Fence(); err != nil || fence.IsAway() { // The other fleet counts it.
+		return outcome, cmp.Or(err, command.ErrEmptyCell)
+	}
 	if migrations := s.kernel.App.Migrations; q.Migrates() && db.Migrations() < len(migrations) {
 		if err := db.Migrate(migrations); err != nil {
 			return outcome, fmt.Errorf("%w; --as-stored reads the cell without it", err)

@@ -73,6 +73,9 @@ func (f Fence) IsFrozen() bool { return f.Phase != "" && f.Phase != Gone }
 // HasMoved reports whether the cell belongs to Other now.
 func (f Fence) HasMoved() bool { return f.Phase == Left || f.Phase == Gone }
 
+// IsAway reports whether any data that the cell has is only a copy: it has left, or has yet to be opened.
+func (f Fence) IsAway() bool { return f.HasMoved() || f.Phase == Arriving }
+
 func (f Fence) is(phase Phase, move string) bool { return f.Phase == phase && f.Move == move }
 
 // Same reports whether two fences are one phase of one move, or both none.

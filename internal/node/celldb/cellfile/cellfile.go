@@ -16,7 +16,6 @@ import (
 	"sluice.dev/sluice/internal/node/celldb/socketdb"
 	"sluice.dev/sluice/internal/node/celldb/taskdb"
 	"sluice.dev/sluice/internal/node/celldb/timerdb"
-	"sluice.dev/sluice/internal/protocol/cellmove"
 	"sluice.dev/sluice/internal/protocol/cellops"
 	"sluice.dev/sluice/internal/protocol/feed"
 )
@@ -89,7 +88,7 @@ func Shed(ctx context.Context, p *celldb.Pool, file celldb.Spool, size int64) (i
 	if err != nil {
 		return 0, err
 	}
-	keepsFence, kept := fence.Phase == cellmove.Left || fence.Phase == cellmove.Arriving, unshed
+	keepsFence, kept := fence.IsAway(), unshed
 	if keepsFence { // The fence is reached through the table of answers, which stays empty.
 		kept = append(slices.Clip(kept), celldb.FenceTable, answerdb.Tables.Name)
 	}

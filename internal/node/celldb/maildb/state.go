@@ -10,7 +10,6 @@ import (
 
 	"sluice.dev/sluice/internal/node/celldb"
 	"sluice.dev/sluice/internal/node/celldb/fencedb"
-	"sluice.dev/sluice/internal/protocol/cellmove"
 	"sluice.dev/sluice/internal/protocol/cellops"
 	"sluice.dev/sluice/internal/protocol/keyspace"
 	"sluice.dev/sluice/internal/protocol/letters"
@@ -20,7 +19,7 @@ import (
 func LedgerOf(db *celldb.Session, age time.Duration, now time.Time) (letters.Ledger, error) {
 	l := letters.NewLedger()
 	fence, err := fencedb.Of(db).Fence()
-	l.IsAway = fence.HasMoved() || fence.Phase == cellmove.Arriving
+	l.IsAway = fence.IsAway()
 	err = errors.Join(err,
 		db.Read(OutboxTables, func(c celldb.SQL) error { return errors.Join(readSent(c, &l), readAbroad(c, l.Abroad)) }),
 		db.Read(InboxTables, func(c celldb.SQL) error { return errors.Join(readHad(c, &l, birth(age, now)), readAbroad(c, l.Abroad)) }))

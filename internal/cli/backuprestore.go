@@ -70,9 +70,6 @@ func (r *backupRestore) run(ctx context.Context, s session, name, source string)
 	if hasEntries {
 		transfer = transfer.KeepingEntries()
 	}
-	if b.MayHaveRuns {
-		transfer = transfer.WithRuns()
-	}
 	if err != nil {
 		return fmt.Errorf("nothing was restored: %w", err)
 	}

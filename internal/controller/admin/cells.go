@@ -78,11 +78,6 @@ func (s *server) exportCell(ctx context.Context, c CellRef, w io.Writer) error {
 	defer cancel(nil)
 	file, err := atHolder(ctx, s, c, func(holding context.Context, n cellops.Node) (io.ReadCloser, error) {
 		defer context.AfterFunc(holding, func() { cancel(nil) })()
-		if s.mayHaveRuns(c.Fleet) {
-			if err := n.CheckExportKeepsRuns(holding, s.targetOf(c)); err != nil {
-				return nil, err
-			}
-		}
 		return n.ExportAt(sending, s.targetOf(c))
 	})
 	if err != nil {

@@ -279,13 +279,6 @@ func (j *job) takeBack(ctx context.Context, r fleet.Restore) (fleet.Restore, err
 		} else if name := j.nameOf(*r.Cell); name != "" {
 			o.Names = []string{name}
 		}
-		if f, _ := j.Fleet.Record(); f.Progress.HadRuns {
-			rest, withRuns, err := node.WithoutOpenRuns(ctx, o)
-			if err != nil {
-				return err
-			}
-			o.Moves, refused = rest, refused.Plus(withRuns)
-		}
 		tally, err := node.TakeBack(ctx, o)
 		if err == nil {
 			tally.Failure = fmt.Sprintf("%.300s", tally.Failure)

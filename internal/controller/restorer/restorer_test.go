@@ -53,9 +53,6 @@ type stage struct {
 	queuedUnder []int
 	// releases follow the first three.
 	releases []fleet.Release
-	// holdsRuns says that the holder is of a version that has runs. query answers a statement in the cell.
-	holdsRuns bool
-	query     func(cellops.Target) (cellops.Result, error)
 }
 
 func newStage(t *testing.T) *stage {
@@ -115,19 +112,6 @@ func (s *stage) node(name string) http.Handler {
 			}
 		})
 		return letters.ChangesAnswer{Done: len(o.Moves)}, err
-	})
-	rpc.Handle(mux, cellops.QueryPath, func(_ context.Context, t cellops.Target) (result cellops.Result, err error) {
-		s.locked(func() { result, err = s.query(t) })
-		return result, err
-	})
-	mux.HandleFunc(cellops.ListRunsPath, func(w http.ResponseWriter, r *http.Request) {
-		s.locked(func() {
-			if s.holdsRuns {
-				rpc.Fail(w, &rpc.Error{Status: http.StatusBadRequest, Message: "the name is empty"})
-			} else {
-				http.NotFound(w, r)
-			}
-		})
 	})
 	rpc.Handle(mux, letters.AgainPath, func(context.Context, letters.AgainOrder) (string, error) {
 		s.locked(func() { s.queuedUnder = append(s.queuedUnder, s.requeues) })

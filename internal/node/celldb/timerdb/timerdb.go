@@ -24,8 +24,8 @@ const Own = "_sluice:"
 // Restored is set from a restore or an import of the cell until App.OnRestore has succeeded.
 const Restored = Own + "restored"
 
-// Runs is set while the cell has runs, for the first that is due. Sluice 0.5.0 would give a timer that it does not know to App.OnTimer, and then drop it.
-// So this one is stored as due after Parked, a time that never comes. It also has the only name of Sluice's own that HastenOwn leaves out.
+// Runs is set while the cell has runs, for the first that is due. It is stored as due after Parked, as Sluice 0.6.0 has it.
+// It has the only name of Sluice's own that HastenOwn leaves out.
 const Runs = Own
 
 // Parked is added to the stored time of Runs. It is above any other timer's.
@@ -43,7 +43,6 @@ type Timer struct {
 
 // Set replaces any timer of the same name.
 func (tb Table) Set(t Timer) error {
-	// Safeguard: a node of 0.5.0 never fires the runs' timer.
 	if t.Name == Runs {
 		t.Due += Parked
 	}

@@ -1,6 +1,7 @@
 package backup
 
 import (
+	"bytes"
 	"context"
 	"crypto/rand"
 	"errors"
@@ -106,7 +107,16 @@ func (b Bucket) Get(ctx context.Context, key string) ([]byte, error) {
 
 // Put implements Medium.
 func (b Bucket) Put(ctx context.Context, key string, data []byte) error {
-	_, err := bucket.InsistOnTransfer(ctx, func(ctx context.Context) (string, error) { return b.Bucket.Put(ctx, key, data, bucket.Condition{}) })
+	_, err := bucket.InsistOnTransfer(ctx, func(ctx context.Context) (struct{}, error) {
+		_, err := b.Bucket.Put(ctx, key, data, bucket.Condition{})
+		// Some stores take one write a second of a key, and equal contents share theirs, as the indexes of empty ranges do.
+		if errors.Is(err, bucket.ErrThrottled) {
+			if found, unread := b.Bucket.Get(ctx, key); unread == nil && bytes.Equal(found.Data, data) {
+				err = nil
+			}
+		}
+		return struct{}{}, err
+	})
 	return err
 }
 

@@ -60,3 +60,26 @@ func TestATransferThatMovesNothingIsTriedAgainAndThenGivenUp(t *testing.T) {
 		}
 	})
 }
+
+// writtenOnce throttles every write of a key that it has.
+type writtenOnce struct{ bucket.Bucket }
+
+func (b writtenOnce) Put(ctx context.Context, key string, data []byte, _ bucket.Condition) (string, error) {
+	etag, err := b.Bucket.Put(ctx, key, data, bucket.Condition{IfAbsent: true})
+	if errors.Is(err, bucket.ErrPrecondition) {
+		err = bucket.ErrThrottled
+	}
+	return etag, err
+}
+
+func TestAThrottledWriteIsDoneOnlyIfTheStoreHasItsContent(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		medium := Bucket{writtenOnce{bucket.NewMemory()}}
+		if err := errors.Join(medium.Put(t.Context(), "k", []byte("same")), medium.Put(t.Context(), "k", []byte("same"))); err != nil {
+			t.Error(err)
+		}
+		if err := medium.Put(t.Context(), "k", []byte("other")); err == nil {
+			t.Error("a write that the store lacks passes for done")
+		}
+	})
+}

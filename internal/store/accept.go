@@ -36,7 +36,7 @@ func (e *ending) word() wire.Acceptance {
 
 func (s *server) standing() wire.Standing {
 	standing := s.probation.standing()
-	standing.Behind = s.refusal() != nil
+	standing.Behind, standing.RevokesSessions = s.refusal() != nil, true
 	return standing
 }
 

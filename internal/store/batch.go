@@ -128,7 +128,7 @@ func (s *server) deleteObjects(r *request) (action, error) {
 	}
 	r.key = order.Object[0].Key
 	return action{writes: keys, run: func() (reply, error) {
-		if err := s.disk.Delete(r.who.Prefix, keys...); err != nil {
+		if err := s.disk.Delete(r.writer(), keys...); err != nil {
 			return reply{}, err
 		}
 		return document(http.StatusOK, result)

@@ -26,6 +26,9 @@ type request struct {
 	counts Counts
 }
 
+// writer is the name by which a request's credentials can be revoked: a limited key's prefix, or the root key's session token, if it has one.
+func (r *request) writer() string { return cmp.Or(r.who.Prefix, r.Header.Get("X-Amz-Security-Token")) }
+
 // action is a request that has arrived whole and is allowed. Either it is run, or it is abandoned.
 type action struct {
 	run         func() (reply, error)
@@ -72,7 +75,7 @@ func (s *server) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	}
 	call := &request{Request: r, query: r.URL.Query(), counts: Counts{Requests: 1}}
 	var err error
-	if call.who, err = authenticate(r, call.query, &s.config, arrived); err == nil && s.disk.Revoked(call.who.Prefix) {
+	if call.who, err = authenticate(r, call.query, &s.config, arrived); err == nil && s.disk.Revoked(call.writer()) {
 		err = disk.ErrRevoked
 	}
 	switch {

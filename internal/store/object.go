@@ -37,7 +37,7 @@ func checkKey(who caller, key string) error {
 }
 
 func (s *server) putObject(r *request) (action, error) {
-	write := disk.Write{Key: r.key, Writer: wire.Grant(r.who), IfMatch: quoted(r.Header.Get("If-Match")), Metadata: metadataOf(r.Header)}
+	write := disk.Write{Key: r.key, Writer: wire.Grant{Prefix: r.writer(), Quota: r.who.Quota}, IfMatch: quoted(r.Header.Get("If-Match")), Metadata: metadataOf(r.Header)}
 	noneMatch := r.Header.Get("If-None-Match")
 	write.IfAbsent = noneMatch == "*"
 	switch {
@@ -164,6 +164,6 @@ func (s *server) deleteObject(r *request) (action, error) {
 		return action{}, unsupported("conditional deletion")
 	}
 	return action{writes: []string{r.key}, run: func() (reply, error) {
-		return reply{status: http.StatusNoContent}, s.disk.Delete(r.who.Prefix, r.key)
+		return reply{status: http.StatusNoContent}, s.disk.Delete(r.writer(), r.key)
 	}}, nil
 }

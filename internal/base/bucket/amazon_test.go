@@ -96,7 +96,7 @@ func TestOnlyTheKeysThatFailedAreDeletedAgain(t *testing.T) {
 		_, _ = io.WriteString(w, "<DeleteResult>")
 		for i, key := range batch.Keys {
 			if i%2 == 1 {
-				_, _ = io.WriteString(w, "<Error><Key>"+key+"</Key><Code>InternalError</Code></Error>")
+				_, _ = io.WriteString(w, "<Error><Key>"+key+"</Key><Code>"+[]string{"InternalError", "SlowDown"}[i/2%2]+"</Code></Error>")
 			} else if _, again := deleted.LoadOrStore(key, true); again {
 				t.Errorf("%s was sent again", key)
 			}

@@ -9,6 +9,7 @@ import (
 	"net/http"
 	"slices"
 	"strings"
+	"sync"
 
 	"golang.org/x/sync/errgroup"
 )
@@ -115,23 +116,39 @@ func (d *driven) write(ctx context.Context, key string, body io.ReaderAt, size i
 	return etag, d.explain(key, err)
 }
 
-// Delete tries every key whatever becomes of the others, so that each attempt at a large batch leaves less.
 func (d *driven) Delete(ctx context.Context, keys ...string) error {
+	return deleteInRounds(keys, func(keys []string) ([]string, error) { return d.deleteEach(ctx, keys) })
+}
+
+// deleteEach tries every key whatever becomes of the others, and returns those that failed.
+func (d *driven) deleteEach(ctx context.Context, keys []string) (failed []string, _ error) {
+	var mu sync.Mutex
 	var calls errgroup.Group
 	calls.SetLimit(deletesAtOnce)
 	for _, key := range keys {
 		calls.Go(func() error {
-			if err := ctx.Err(); err != nil {
-				return err
+			err := d.deleteKey(ctx, key)
+			if err != nil {
+				mu.Lock()
+				defer mu.Unlock()
+				failed = append(failed, key)
 			}
-			if err := d.driver.Delete(ctx, key); err != nil && !errors.Is(err, ErrNotFound) {
-				return d.explain(key, err)
-			}
-			meterOf(ctx).add(len(key)) // The answers have no body, and a long batch would seem to hang.
-			return nil
+			return err
 		})
 	}
-	return calls.Wait()
+	err := calls.Wait()
+	return failed, err
+}
+
+func (d *driven) deleteKey(ctx context.Context, key string) error {
+	if err := ctx.Err(); err != nil {
+		return err
+	}
+	if err := d.driver.Delete(ctx, key); err != nil && !errors.Is(err, ErrNotFound) {
+		return d.explain(key, err)
+	}
+	meterOf(ctx).add(len(key)) // The answers have no body, and a long batch would seem to hang.
+	return nil
 }
 
 func (d *driven) List(ctx context.Context, prefix, after string) ([]Info, error) {

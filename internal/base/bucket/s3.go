@@ -233,7 +233,10 @@ func (c *client) Delete(ctx context.Context, keys ...string) error {
 	}
 	_, err := fanOut(c.endpoints, func(e *endpoint) (struct{}, error) {
 		for batch := range slices.Chunk(homes[e], keysPerDelete) {
-			if err := c.deleteBatch(ctx, e, batch); err != nil {
+			round := func(keys []types.ObjectIdentifier) ([]types.ObjectIdentifier, error) {
+				return c.deleteBatch(ctx, e, keys)
+			}
+			if err := deleteInRounds(batch, round); err != nil {
 				return struct{}{}, err
 			}
 		}
@@ -242,17 +245,15 @@ func (c *client) Delete(ctx context.Context, keys ...string) error {
 	return err
 }
 
-// deleteBatch sends again the keys that met an internal error, for as long as that gets further. A caller
-// could only repeat them all, and a large batch may then never be without one.
-func (c *client) deleteBatch(ctx context.Context, e *endpoint, batch []types.ObjectIdentifier) error {
+// deleteBatch returns the keys that are worth sending again, with the error of one of them.
+func (c *client) deleteBatch(ctx context.Context, e *endpoint, batch []types.ObjectIdentifier) (failed []types.ObjectIdentifier, _ error) {
 	reply, err := e.s3.DeleteObjects(ctx, &s3.DeleteObjectsInput{
 		Bucket: &c.config.Bucket, Delete: &types.Delete{Objects: batch, Quiet: aws.Bool(true)},
 	}, s3.WithAPIOptions(withContentMD5))
 	if err != nil {
-		return c.explain(*batch[0].Key, err)
+		return nil, c.explain(*batch[0].Key, err)
 	}
 	// A batch that fails in part is still answered with 200, and its keys have no status.
-	var failed []types.ObjectIdentifier
 	for _, failure := range reply.Errors {
 		r := &rejection{http.StatusInternalServerError, aws.ToString(failure.Code), aws.ToString(failure.Message)}
 		if r.Code == "NoSuchKey" { // S3 counts such a key as deleted, and other stores may not.
@@ -261,15 +262,12 @@ func (c *client) deleteBatch(ctx context.Context, e *endpoint, batch []types.Obj
 		if r.Code == "AccessDenied" || r.Code == "InvalidArgument" || r.Code == "KeyTooLongError" {
 			r.status = http.StatusBadRequest
 		}
-		if r.Code != "InternalError" || failure.Key == nil || len(reply.Errors) >= len(batch) {
-			return c.explain(aws.ToString(failure.Key), r)
+		if err = c.explain(aws.ToString(failure.Key), r); failure.Key == nil || isFinal(err) || errors.Is(err, ErrRefused) {
+			return nil, err
 		}
 		failed = append(failed, types.ObjectIdentifier{Key: failure.Key})
 	}
-	if len(failed) == 0 {
-		return nil
-	}
-	return c.deleteBatch(ctx, e, failed)
+	return failed, err
 }
 
 // withContentMD5 replaces the CRC-32 that the SDK gives a batch delete. Every S3 takes MD5 there, and some nothing else.

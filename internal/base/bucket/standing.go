@@ -45,3 +45,13 @@ func (c Config) Accept(ctx context.Context, a wire.Acceptance) error {
 	}
 	return err
 }
+
+// RevokeSession makes one attempt to have each store process refuse the calls that have a SessionToken, even those that are on their way.
+// It is only for a store whose Standings have RevokesSessions.
+func (c Config) RevokeSession(ctx context.Context, token string) error {
+	admin, err := OpenAdmin(c)
+	if err == nil {
+		_, err = admin.Call(ctx, http.MethodPost, wire.RevokePath, []byte(token))
+	}
+	return err
+}

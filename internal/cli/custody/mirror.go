@@ -2,7 +2,6 @@ package custody
 
 import (
 	"bytes"
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -30,9 +29,10 @@ var unreadable = []byte("the store from which this object was moved could not re
 
 // mirror makes one store's objects those of another.
 type mirror struct {
-	from, to *store
-	// mayWrite comes before each change. A command that has stood still may find the cluster running on the target.
-	mayWrite func(context.Context) error
+	from *store
+	to   *target
+	// noteETag is that of the target's copiesNote, if it has one.
+	noteETag string
 
 	mu     sync.Mutex
 	result *Moved
@@ -46,12 +46,16 @@ type copied struct {
 	size           int64
 }
 
-// newMirror takes an object that the target has already for a copy if their ETags agree, which stores make of the content.
-func newMirror(ctx context.Context, from, to *store, mayWrite func(context.Context) error, result *Moved) (*mirror, error) {
-	m := &mirror{from: from, to: to, mayWrite: mayWrite, result: result, copies: map[string]copied{}}
-	listed, err := listMovable(ctx, to)
+// newMirror takes an object that the target has already for a copy if their ETags agree, or if an earlier run has noted it.
+func newMirror(ctx context.Context, from *store, to *target, result *Moved) (*mirror, error) {
+	m := &mirror{from: from, to: to, result: result, copies: map[string]copied{}}
+	listed, err := listMovable(ctx, to.store)
+	if err != nil {
+		return nil, err
+	}
+	noted, err := m.readNote(ctx)
 	for _, info := range listed {
-		m.copies[info.Key] = copied{info.ETag, info.ETag, info.Size}
+		m.copies[info.Key] = copied{noted.sourceOf(info), info.ETag, info.Size}
 	}
 	return m, err
 }
@@ -67,35 +71,71 @@ func (m *mirror) pass(ctx context.Context) (changed []string, _ error) {
 	if err != nil {
 		return nil, err
 	}
-	extra, room := maps.Clone(m.copies), semaphore.NewWeighted(flightBytes)
-	group, copying := errgroup.WithContext(ctx)
+	var harmless, others changes
+	batchOf := func(isHarmless bool) *changes {
+		if isHarmless {
+			return &harmless
+		}
+		return &others
+	}
+	extra := maps.Clone(m.copies)
 	for _, info := range listed {
 		last, exists := extra[info.Key]
-		if delete(extra, info.Key); exists && last.source == info.ETag && info.ETag != "" {
-			continue
+		if delete(extra, info.Key); !exists || last.source != info.ETag || info.ETag == "" {
+			batch := batchOf(isLateCopyHarmless(info.Key))
+			batch.copies, changed = append(batch.copies, info), append(changed, info.Key)
 		}
+	}
+	for key := range extra {
+		batch := batchOf(isLateDeleteHarmless(key))
+		batch.deletes, changed = append(batch.deletes, key), append(changed, key)
+	}
+	if err := m.apply(ctx, harmless); err != nil {
+		return nil, err
+	}
+	if len(others.copies)+len(others.deletes) > 0 {
+		if err := m.to.carefully(ctx, func() error { return m.apply(ctx, others) }); err != nil {
+			return nil, err
+		}
+	}
+	m.result.Damaged = slices.DeleteFunc(m.result.Damaged, func(key string) bool { return m.copies[key].size != int64(len(unreadable)) })
+	return changed, nil
+}
+
+// changes are some of those that the target needs.
+type changes struct {
+	copies  []bucket.Info
+	deletes []string
+}
+
+func (m *mirror) apply(ctx context.Context, batch changes) error {
+	room := semaphore.NewWeighted(flightBytes)
+	group, copying := errgroup.WithContext(ctx)
+	for _, info := range batch.copies {
 		weight := min(max(info.Size, leastWeight), flightBytes/4)
 		if room.Acquire(copying, weight) != nil {
 			break
 		}
-		changed = append(changed, info.Key)
+		m.mu.Lock()
+		last := m.copies[info.Key]
+		m.mu.Unlock()
 		group.Go(func() error {
 			defer room.Release(weight)
 			return m.copy(copying, info, last)
 		})
 	}
 	if err := errors.Join(group.Wait(), context.Cause(ctx)); err != nil {
-		return nil, err
+		return err
 	}
-	gone := slices.Collect(maps.Keys(extra))
-	for keys := range slices.Chunk(gone, 1000) {
-		if err := m.change(ctx, func(ctx context.Context) error { return m.to.uncapped.Delete(ctx, keys...) }); err != nil {
-			return nil, err
+	for keys := range slices.Chunk(batch.deletes, 1000) {
+		if err := m.to.change(ctx, func(ctx context.Context) error { return m.to.objects.Delete(ctx, keys...) }); err != nil {
+			return err
+		}
+		for _, key := range keys {
+			delete(m.copies, key)
 		}
 	}
-	maps.DeleteFunc(m.copies, func(key string, _ copied) bool { _, isGone := extra[key]; return isGone })
-	m.result.Damaged = slices.DeleteFunc(m.result.Damaged, func(key string) bool { return m.copies[key].size != int64(len(unreadable)) })
-	return append(changed, gone...), nil
+	return nil
 }
 
 func (m *mirror) copy(ctx context.Context, info bucket.Info, last copied) error {
@@ -130,28 +170,14 @@ func (m *mirror) copy(ctx context.Context, info bucket.Info, last copied) error 
 	return nil
 }
 
-// change makes attempts at one in the target, for as long as that is this move's.
-func (m *mirror) change(ctx context.Context, attempt func(context.Context) error) error {
-	ctx, giveUp := context.WithCancelCause(ctx)
-	defer giveUp(nil)
-	_, err := bucket.InsistOnTransfer(ctx, func(trying context.Context) (struct{}, error) {
-		if err := m.mayWrite(ctx); err != nil {
-			giveUp(err)
-			return struct{}{}, err
-		}
-		return struct{}{}, attempt(trying)
-	})
-	return cmp.Or(context.Cause(ctx), err)
-}
-
 // put writes on a condition, so that an attempt which lands late cannot replace a later version.
 func (m *mirror) put(ctx context.Context, key string, data []byte, etag string) (written string, _ error) {
-	err := m.change(ctx, func(ctx context.Context) (err error) {
-		written, err = m.to.uncapped.Put(ctx, key, data, bucket.Condition{IfAbsent: etag == "", IfMatch: etag})
+	err := m.to.change(ctx, func(ctx context.Context) (err error) {
+		written, err = m.to.objects.Put(ctx, key, data, bucket.Condition{IfAbsent: etag == "", IfMatch: etag})
 		if !errors.Is(err, bucket.ErrPrecondition) && !errors.Is(err, bucket.ErrNotFound) {
 			return err
 		}
-		found, err := m.to.uncapped.Get(ctx, key)
+		found, err := m.to.objects.Get(ctx, key)
 		switch etag = found.ETag; {
 		case err == nil && bytes.Equal(found.Data, data):
 			written = etag
@@ -181,14 +207,14 @@ func (m *mirror) copyLarge(ctx context.Context, info bucket.Info) error {
 		return io.Copy(io.NewOffsetWriter(file, 0), body)
 	})
 	if err == nil {
-		err = m.change(ctx, func(ctx context.Context) error { return m.to.uncapped.Upload(ctx, info.Key, file, size) })
+		err = m.to.change(ctx, func(ctx context.Context) error { return m.to.objects.Upload(ctx, info.Key, file, size) })
 	}
 	return err
 }
 
 // verify fails unless the target lists just what was copied.
 func (m *mirror) verify(ctx context.Context) error {
-	listed, err := listMovable(ctx, m.to)
+	listed, err := listMovable(ctx, m.to.store)
 	if err != nil {
 		return err
 	}

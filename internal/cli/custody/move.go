@@ -10,7 +10,6 @@ import (
 	"time"
 
 	"sluice.dev/sluice/internal/base/bucket"
-	"sluice.dev/sluice/internal/base/bucket/wire"
 	"sluice.dev/sluice/internal/base/clock"
 	"sluice.dev/sluice/internal/base/record"
 	"sluice.dev/sluice/internal/controller/leader"
@@ -156,6 +155,10 @@ func (m *move) overlap(ctx context.Context, prefix string) bool {
 // checkTarget fails unless all that the target has may be replaced: it is empty, a copy that has not run, or a store that the cluster has left.
 func (m *move) checkTarget(ctx context.Context) error {
 	home := m.toHome.Value
+	if home.Unanswered {
+		return unfit("an earlier move has had no answer to a change in %s, which could still land after the cluster has started there. "+
+			"Move to another prefix or bucket, and delete this one. `sluice store move --cancel` lets the cluster serve meanwhile, if it is closed", m.to)
+	}
 	if m.toHome.Revision == 0 {
 		listed, err := m.to.list(ctx, "")
 		if i := slices.IndexFunc(listed, func(info bucket.Info) bool { return !isLocal(info.Key) }); i >= 0 {
@@ -174,22 +177,30 @@ func (m *move) transfer(ctx context.Context) error {
 	if err := bucket.Probe(ctx, m.to.Bucket); err != nil {
 		return err
 	}
-	arriving := cluster.Home{
+	meanwhile := "while the cluster serves"
+	if m.fromHome.Value.Closed == cluster.Leaving {
+		meanwhile = "while the old store stays closed"
+		// After this swap, an earlier run can no longer end the move beside this one.
+		if err := m.from.setHome(ctx, &m.fromHome, m.fromHome.Value); err != nil {
+			return err
+		}
+	}
+	target, err := takeTarget(ctx, m.to, &m.toHome, cluster.Home{
 		Addresses: []cluster.Address{m.result.To}, Closed: cluster.Arriving, Other: m.result.From,
 		Since: after(max(m.fromHome.Value.Since, m.toHome.Value.Since)), Accepted: m.fromHome.Value.Accepted,
-	}
-	if err := m.to.setHome(ctx, &m.toHome, arriving); err != nil {
-		return err
-	}
-	if err := m.to.tell(ctx, wire.Acceptance{}); err != nil {
-		return err
-	}
-	objects, err := newMirror(ctx, m.from, m.to, func(ctx context.Context) error { return m.to.checkHeld(ctx, m.toHome) }, &m.result)
+	})
 	if err != nil {
 		return err
 	}
-	m.Progress("Copying to %s, while the cluster serves.", m.to)
+	objects, err := newMirror(ctx, m.from, target, &m.result)
+	if err != nil {
+		return err
+	}
+	m.Progress("Copying to %s, %s.", m.to, meanwhile)
 	if _, err := objects.pass(ctx); err != nil {
+		return err
+	}
+	if err := objects.noteCopies(ctx); err != nil {
 		return err
 	}
 
@@ -270,6 +281,9 @@ func (m *move) open(ctx context.Context) error {
 		return fmt.Errorf("the cluster was moved to %s, which is empty now. Bring back its data, or run `sluice cluster fork` on the old store", m.to)
 	} else if home.Closed != cluster.Arriving || !home.Other.Equal(m.result.From) && !m.fromHome.Value.Has(home.Other) {
 		return home.Closure() // It is open already, or a later move has closed it.
+	}
+	if err := errors.Join(m.to.endSession(ctx, home), m.to.Delete(ctx, []string{copiesKey})); err != nil {
+		return err
 	}
 	if err := errors.Join(m.to.note(ctx, "store move from "+m.from.String()), leader.Open(ctx, m.to.Store)); err != nil {
 		return err

@@ -41,10 +41,15 @@ func (m *move) checkPrograms(ctx context.Context) error {
 	return nil
 }
 
-// programsToRun returns those of the last release that reached every cell, of the later ones, and of a queued one.
+// programsToRun returns those of the last release that was completed, of the later ones, of a queued one, and of those that still have cells.
 func programsToRun(f fleet.Fleet) (digests []string) {
 	if f.Queued != nil {
 		digests = append(digests, f.Queued.Release.Digest)
+	}
+	for _, kept := range f.Progress.Kept {
+		if r, found := f.Release(kept.Release); found {
+			digests = append(digests, r.Digest)
+		}
 	}
 	for _, r := range slices.Backward(f.Releases) {
 		if digests = append(digests, r.Digest); f.Progress.Reached(r.Number) {

@@ -4,8 +4,10 @@ import (
 	"bytes"
 	"debug/elf"
 	"errors"
+	"slices"
 	"strings"
 	"testing"
+	"time"
 
 	"sluice.dev/sluice/internal/base/bucket"
 	"sluice.dev/sluice/internal/base/frames"
@@ -34,5 +36,14 @@ func TestAMoveToAnotherCloudWaitsForProgramsThatCanReachIt(t *testing.T) {
 	}
 	if err := moveWith(bucket.Google); err != nil {
 		t.Error(err)
+	}
+}
+
+func TestTheProgramOfAHeldGroupMustReachTheNewStoreToo(t *testing.T) {
+	notes := fleet.Fleet{Releases: []fleet.Release{{Number: 1, Digest: "gone"}, {Number: 2, Digest: "held"}, {Number: 3, Digest: "newest"}}}
+	notes.Progress.Rollout, notes.Progress.Kept = fleet.Rollout{Release: 3, Ended: time.Unix(1, 0)}, []fleet.Kept{{Group: "acme", Release: 2}}
+	notes.Progress.States = []fleet.State{{Release: 3, Standing: fleet.Settled}}
+	if got := programsToRun(notes); !slices.Equal(got, []string{"held", "newest"}) {
+		t.Errorf("the programs that are checked are %v", got)
 	}
 }

@@ -158,7 +158,7 @@ func after(since uint64) uint64 { return max(uint64(time.Now().UnixMicro()), sin
 
 // localKeys matches those that are about one store, and not about the cluster in it.
 var localKeys = regexp.MustCompile("^(" + strings.Join([]string{
-	cluster.HomeKey + "$", wire.WitnessPrefix, wire.PartsPrefix, cluster.StoresPrefix, bucket.ProbeKey + "-", "(meta|data/[^/]+)/proofs/",
+	cluster.HomeKey + "$", copiesKey + "$", wire.WitnessPrefix, wire.PartsPrefix, cluster.StoresPrefix, bucket.ProbeKey + "-", "(meta|data/[^/]+)/proofs/",
 }, "|") + ")")
 
 func isLocal(key string) bool { return localKeys.MatchString(key) }

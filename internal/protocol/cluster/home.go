@@ -82,6 +82,8 @@ type Home struct {
 	// Since is when the store was last moved or its loss accepted, and Accepted when its loss was. Both are in microseconds since 1970, and only rise.
 	Since    uint64 `json:"since,omitempty"`
 	Accepted uint64 `json:"accepted,omitempty"`
+	// Unanswered says that a move has sent this store a change which the store cannot be told to refuse, and has not had the answer.
+	Unanswered bool `json:"unanswered,omitempty"`
 	// Key is a hash of the --key with which that loss was accepted.
 	Key string `json:"key,omitempty"`
 }

@@ -34,6 +34,9 @@ type driver struct {
 func open(c bucket.Config, client *http.Client) (_ bucket.Driver, err error) {
 	// A conditional write that is sent again can be rejected because of itself.
 	options := &container.ClientOptions{ClientOptions: azcore.ClientOptions{Transport: client, Retry: policy.RetryOptions{MaxRetries: -1}}}
+	if c.Keys == nil {
+		options.PerCallPolicies = []policy.Policy{&dater{}}
+	}
 	d, address := &driver{config: c}, strings.TrimSuffix(c.Endpoints[0], "/")+"/"+c.Bucket
 	if c.Keys != nil {
 		d.container, err = container.NewClientWithNoCredential(address, options)

@@ -13,6 +13,8 @@ type Standing struct {
 	Unreadable []Span `json:"unreadable,omitempty"`
 	// Accepted is the last Acceptance.Loss.
 	Accepted uint64 `json:"accepted,omitempty"`
+	// RevokesSessions says that RevokePath also takes a session token. Sluice 0.6.0 leaves it out.
+	RevokesSessions bool `json:"revokesSessions,omitempty"`
 }
 
 // Span is the keys from From up to To, which is not one of them. An empty To is the end.

@@ -40,7 +40,7 @@ const (
 	// StandingPath returns a Standing, and AcceptPath takes an Acceptance.
 	StandingPath = AdminPrefix + "standing"
 	AcceptPath   = AdminPrefix + "accept"
-	// RevokePath takes a prefix as its body.
+	// RevokePath takes as its body a prefix, or a token that is sent with the root key. Either ends with a slash.
 	RevokePath = AdminPrefix + "revoke"
 )
 

@@ -205,7 +205,7 @@ func (s *site) send(fleet string) {
 func (s *site) interruptRestore(from, to, program string) {
 	folder := filepath.Join(s.t.TempDir(), "backups")
 	s.Run("backup", "create", from, folder)
-	s.Apply("name: " + to + "\nnodes: 1")
+	s.Apply("name: " + to + "\nnodes: 1\nstrictReads: false") // The restore first reads the fleet, whose log is about to fail.
 	s.Run("deploy", to, program, "--wait")
 	client := admin.NewClient(testkit.Must(cluster.ReadContext(s.Rig.Context)))
 	layout := func() (admin.Layout, error) { return admin.GetLayout.Call(s.Context(), client, admin.Ref{Fleet: to}) }

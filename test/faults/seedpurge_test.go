@@ -7,6 +7,7 @@ import (
 
 	"sluice.dev/sluice/internal/bench/testcluster"
 	"sluice.dev/sluice/internal/controller/seeds"
+	"sluice.dev/sluice/internal/protocol/migration"
 	"sluice.dev/sluice/internal/testkit"
 )
 
@@ -16,9 +17,9 @@ func TestAPurgeTakesItsCellOutOfASeed(t *testing.T) {
 	l.Apply(settings(1, noWatch))
 	l.Run("deploy", notes, release(t, "v1"), "--wait")
 	ctx, shelf := t.Context(), seeds.Shelf{Store: fleetData(l)}
-	l.Must(shelf.Begin(ctx, seeds.Seed{Name: "demo", ID: "id"}))
+	l.Must(shelf.Begin(ctx, seeds.Seed{Name: "demo", ID: "id", Migrations: &migration.Applied{}}))
 	for _, cell := range []string{"alice", "bob"} {
-		l.Must(shelf.Add(ctx, "id", cell, func() ([]byte, error) { return []byte("a file"), nil }))
+		l.Must(shelf.Add(ctx, "id", cell, func() ([]byte, error) { return make([]byte, 100), nil }))
 	}
 	l.Must(shelf.Finish(ctx, "id"))
 

@@ -13,6 +13,7 @@ import (
 	"sluice.dev/sluice/internal/controller/seeds"
 	"sluice.dev/sluice/internal/protocol/cellops"
 	"sluice.dev/sluice/internal/protocol/fleet"
+	"sluice.dev/sluice/internal/protocol/migration"
 )
 
 // PlantSeed names a preview that serves, and gives it some cells of the seed that it was created with. It must be repeated with its answer until that is Done.
@@ -48,6 +49,10 @@ func (s *server) plantSeed(ctx context.Context, c Change[Planting]) (Planting, e
 	if err != nil {
 		return done, err
 	}
+	migrations, err := s.fittingMigrations(f, seed)
+	if err != nil {
+		return done, err
+	}
 	keys, err := shelf.Cells(ctx, seed.ID)
 	if err != nil {
 		return done, err
@@ -60,7 +65,7 @@ func (s *server) plantSeed(ctx context.Context, c Change[Planting]) (Planting, e
 			deedOf(ctx).settled = true // The last round tells of them all.
 			return done, nil
 		}
-		if err := s.plantCell(ctx, f, shelf, key); err != nil {
+		if err := s.plantCell(ctx, f, shelf, key, migrations); err != nil {
 			return done, err
 		}
 		done.After, done.Cells = key, done.Cells+1
@@ -76,13 +81,30 @@ func (s *server) plantSeed(ctx context.Context, c Change[Planting]) (Planting, e
 	return done, err
 }
 
+// fittingMigrations returns a seed's migrations, if a preview's begin with them. A seed that does not name its own must have those of a seed made now.
+func (s *server) fittingMigrations(preview fleet.Fleet, seed seeds.Seed) (migrations migration.Applied, _ error) {
+	parent, err := s.Controller.Fleet(preview.Parent)
+	if err != nil {
+		return migrations, err
+	}
+	if seed.Migrations != nil {
+		migrations = *seed.Migrations
+	} else if migrations, err = parent.SeedMigrations(); err != nil {
+		return migrations, err
+	}
+	return migrations, preview.CheckTakesSeed(migrations, parent)
+}
+
 // plantCell replaces what early requests have written. It passes over a cell that has just been purged.
-func (s *server) plantCell(ctx context.Context, preview fleet.Fleet, shelf seeds.Shelf, key string) error {
+func (s *server) plantCell(ctx context.Context, preview fleet.Fleet, shelf seeds.Shelf, key string, migrations migration.Applied) error {
 	cell, file, err := shelf.Read(ctx, key)
 	if errors.Is(err, bucket.ErrNotFound) {
 		return nil
 	} else if err != nil {
 		return err
+	}
+	if err := seeds.CheckMigrated(file, migrations); err != nil {
+		return fleet.ConflictError("an earlier Sluice has made the seed, and a cell of it has other migrations than the fleet has now: make the seed again")
 	}
 	terms := cellops.ImportTerms{Cell: cell, Replace: true, Key: key, MayRepeat: true}
 	err = s.importCell(ctx, cellImport{CellRef{Ref{preview.Name}, Pin{preview.ID}, cellops.Target{Cell: cell}}, terms}, bytes.NewReader(file))

@@ -54,7 +54,15 @@ func (s *server) mountSeeds() {
 		if fleet.CheckName(r.Attempt) != nil {
 			return invalid("a seed needs a random attempt, of lower-case letters and digits")
 		}
-		return shelf.Begin(ctx, seeds.Seed{Name: r.Name, ID: r.Attempt, Created: s.now(), By: callerOf(ctx).String()})
+		f, err := s.Controller.Fleet(r.Fleet)
+		if err != nil {
+			return err
+		}
+		migrations, err := f.SeedMigrations()
+		if err != nil {
+			return err
+		}
+		return shelf.Begin(ctx, seeds.Seed{Name: r.Name, ID: r.Attempt, Created: s.now(), By: callerOf(ctx).String(), Migrations: &migrations})
 	}))
 	serve(s, SeedCell, touches(Admin, "preview seed"), s.seedCell)
 	serve(s, FinishSeed, looks(Admin), withShelf(func(ctx context.Context, shelf seeds.Shelf, r SeedRef) error { return shelf.Finish(ctx, r.Attempt) }))
@@ -89,11 +97,6 @@ func (s *server) seedCell(ctx context.Context, c SeedingCell) (None, error) {
 	shelf, err := s.seedsOf(ctx, c.Fleet)
 	if err != nil {
 		return None{}, err
-	}
-	if outdated, err := s.Controller.Outdated(c.Fleet); err != nil {
-		return None{}, err
-	} else if outdated {
-		return None{}, fleet.ConflictError(c.Fleet + " runs a program of an earlier Sluice, which cannot scrub: rebuild the app, and deploy it")
 	}
 	return None{}, shelf.Add(ctx, c.Attempt, c.Cell, func() ([]byte, error) {
 		return atHolder(ctx, s, CellRef{c.Ref, c.Pin, cellops.Target{Cell: c.Cell}}, func(ctx context.Context, n cellops.Node) ([]byte, error) {

@@ -21,6 +21,7 @@ import (
 	"sluice.dev/sluice/internal/base/record"
 	"sluice.dev/sluice/internal/protocol/cellops"
 	"sluice.dev/sluice/internal/protocol/fleet"
+	"sluice.dev/sluice/internal/protocol/migration"
 	"sluice.dev/sluice/internal/protocol/purge"
 )
 
@@ -41,6 +42,8 @@ type Seed struct {
 	By      string    `json:"by"`
 	// Unfinished seeds are given to no preview. An earlier one of the same name stands meanwhile.
 	Unfinished bool `json:"unfinished,omitempty"`
+	// Migrations are those that each cell had when the script ran. A seed that 0.6.0 made does not say, and neither does List.
+	Migrations *migration.Applied `json:"migrations,omitempty"`
 	// Cells is only set by List.
 	Cells int `json:"cells"`
 }
@@ -159,7 +162,7 @@ func (s Shelf) List(ctx context.Context) ([]Seed, error) {
 		if err != nil {
 			return nil, err
 		}
-		all[i].Cells = len(keys)
+		all[i].Cells, all[i].Migrations = len(keys), nil
 	}
 	return all, nil
 }
@@ -181,12 +184,13 @@ func (s Shelf) Cells(ctx context.Context, id string) ([]string, error) {
 	return s.keys(ctx, prefixOf(id))
 }
 
-// Add stores what export returns as a cell of an unfinished seed.
+// Add stores what export returns as a cell of an unfinished seed, if that has had the seed's migrations.
 //
 // A purge notes its cell's name before it erases anything, and calls Erase only once uploads that were under way then have landed.
 // So either that finds the object, or the note has changed between the export and the upload.
 func (s Shelf) Add(ctx context.Context, id, cell string, export func() ([]byte, error)) error {
-	if err := s.checkRoom(ctx, id, cell); err != nil {
+	seed, err := s.withRoomFor(ctx, id, cell)
+	if err != nil {
 		return err
 	}
 	name := cellops.IDOf(cell).Check
@@ -204,6 +208,9 @@ func (s Shelf) Add(ctx context.Context, id, cell string, export func() ([]byte, 
 	file, err := export()
 	if err != nil {
 		return err
+	}
+	if err := CheckMigrated(file, *seed.Migrations); err != nil {
+		return fmt.Errorf("%w: leave the cell out", err)
 	}
 	var object bytes.Buffer
 	whole := append([]byte(strconv.Quote(cell)+"\n"), file...)
@@ -227,19 +234,21 @@ func (s Shelf) Add(ctx context.Context, id, cell string, export func() ([]byte, 
 	return nil
 }
 
-func (s Shelf) checkRoom(ctx context.Context, id, cell string) error {
+// withRoomFor returns an unfinished seed that can take a cell.
+func (s Shelf) withRoomFor(ctx context.Context, id, cell string) (Seed, error) {
 	index, err := s.read(ctx)
 	if err != nil {
-		return err
+		return Seed{}, err
 	}
-	if !slices.ContainsFunc(index.Value, func(seed Seed) bool { return seed.ID == id && seed.Unfinished }) {
-		return errAbandoned
+	i := slices.IndexFunc(index.Value, func(seed Seed) bool { return seed.ID == id && seed.Unfinished && seed.Migrations != nil })
+	if i < 0 {
+		return Seed{}, errAbandoned
 	}
 	keys, err := s.Cells(ctx, id)
 	if len(keys) >= MostCells && !slices.Contains(keys, prefixOf(id)+digestOf(cell)) {
-		return conflict("a seed has up to %d cells", MostCells)
+		return Seed{}, conflict("a seed has up to %d cells", MostCells)
 	}
-	return err
+	return index.Value[i], err
 }
 
 // Read returns one of the cells that Cells has listed. It fails with bucket.ErrNotFound if that has been purged since.

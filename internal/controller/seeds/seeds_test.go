@@ -1,6 +1,7 @@
 package seeds
 
 import (
+	"encoding/binary"
 	"errors"
 	"fmt"
 	"slices"
@@ -11,6 +12,7 @@ import (
 	"sluice.dev/sluice/internal/base/record"
 	"sluice.dev/sluice/internal/protocol/cellops"
 	"sluice.dev/sluice/internal/protocol/fleet"
+	"sluice.dev/sluice/internal/protocol/migration"
 	"sluice.dev/sluice/internal/protocol/purge"
 )
 
@@ -23,6 +25,15 @@ func newShelf(t *testing.T) testShelf {
 	return testShelf{Shelf{record.Store{Bucket: bucket.NewMemory(), Clock: clock.System()}}, t}
 }
 
+const headerBytes = 100
+
+// fileAfter stands for a database that has had some migrations.
+func fileAfter(migrations int, content string) []byte {
+	header := make([]byte, headerBytes)
+	binary.BigEndian.PutUint32(header[60:], uint32(migrations))
+	return append(header, content...)
+}
+
 func (s testShelf) must(err error) {
 	s.t.Helper()
 	if err != nil {
@@ -32,9 +43,9 @@ func (s testShelf) must(err error) {
 
 func (s testShelf) begin(name, id string, cells ...string) {
 	s.t.Helper()
-	s.must(s.Begin(s.t.Context(), Seed{Name: name, ID: id}))
+	s.must(s.Begin(s.t.Context(), Seed{Name: name, ID: id, Migrations: &migration.Applied{}}))
 	for _, cell := range cells {
-		s.must(s.Add(s.t.Context(), id, cell, func() ([]byte, error) { return []byte(id + "\n"), nil }))
+		s.must(s.Add(s.t.Context(), id, cell, func() ([]byte, error) { return fileAfter(0, id), nil }))
 	}
 }
 
@@ -47,7 +58,7 @@ func (s testShelf) expect(want ...string) {
 	for _, key := range keys {
 		cell, file, err := s.Read(s.t.Context(), key)
 		s.must(err)
-		got = append(got, fmt.Sprintf("%s=%s", cell, file[:len(file)-1]))
+		got = append(got, fmt.Sprintf("%s=%s", cell, file[headerBytes:]))
 	}
 	if slices.Sort(got); !slices.Equal(got, want) {
 		s.t.Fatalf("the store has %q; want %q", got, want)
@@ -74,6 +85,18 @@ func TestASeedStandsUntilTheNextOfItsNameIsFinished(t *testing.T) {
 	s.expect()
 }
 
+func TestASeedTakesOnlyCellsThatHaveHadJustItsMigrations(t *testing.T) {
+	s, ctx := newShelf(t), t.Context()
+	s.must(s.Begin(ctx, Seed{Name: "demo", ID: "id", Migrations: &migration.Applied{Count: 2}}))
+	for migrations, cell := range []string{"new", "held", "level", "ahead"} {
+		err := s.Add(ctx, "id", cell, func() ([]byte, error) { return fileAfter(migrations, "rows"), nil })
+		if errors.As(err, new(fleet.ConflictError)) == (cell == "level") {
+			t.Errorf("%s: %v", cell, err)
+		}
+	}
+	s.expect("level=rows")
+}
+
 func TestAPurgeReachesEverySeed(t *testing.T) {
 	s, ctx := newShelf(t), t.Context()
 	s.begin("one", "done", "ada", "bob")
@@ -85,7 +108,7 @@ func TestAPurgeReachesEverySeed(t *testing.T) {
 	// A whole purge passes between the export and its upload.
 	for _, noted := range []int64{1000, 2000, purge.UnderWay} {
 		err := s.Add(ctx, "unfinished", "cy", func() ([]byte, error) {
-			return []byte("erased"), errors.Join(purge.NoteLast(ctx, s.Store, cellops.IDOf("cy").Check, noted), s.Erase(ctx, []string{"cy"}))
+			return fileAfter(0, "erased"), errors.Join(purge.NoteLast(ctx, s.Store, cellops.IDOf("cy").Check, noted), s.Erase(ctx, []string{"cy"}))
 		})
 		if !errors.As(err, new(fleet.ConflictError)) {
 			t.Errorf("after a purge at %d: %v", noted, err)

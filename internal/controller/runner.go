@@ -66,8 +66,7 @@ type runner struct {
 	tracer *trace.Tracer
 	// keepingUp says that keepUp is saving the record.
 	keepingUp bool
-	// masked is the newest release whose secrets known.Mask hides.
-	masked int
+	masked    masked
 	// links has every node that is not gone, and watching those whose logs are being watched.
 	links    map[*observe.Node]*link
 	watching map[*observe.Node]bool
@@ -156,8 +155,8 @@ func (r *runner) pass() time.Duration {
 	if wait := max(o.Gathering(), o.Batching()); wait > 0 {
 		return wait
 	}
-	if newest := current.Value.Newest().Number; newest != r.masked {
-		o.Mask, r.masked = fleet.NewVault(t.config.Cluster).Mask(current.Value).Replace, newest
+	if r.masked.follow(current.Value, o.DryRun.Release) {
+		o.Mask = fleet.NewVault(t.config.Cluster).Mask(current.Value, r.masked.dryRuns[:]...).Replace
 	}
 	o.Recorded(current.Value)
 	clear(r.relays)

@@ -93,6 +93,8 @@ type node struct {
 	lived   time.Duration
 	// born is zero for a node that an earlier supervisor started.
 	born time.Time
+	// secrets are those that the node was started with. They are never saved.
+	secrets []string
 	// offence is why the supervisor ended the node by itself.
 	offence atomic.Pointer[string]
 	// keyring names the keys that the node is known to have. Once the node is listed, rekeying guards it.

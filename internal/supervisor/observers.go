@@ -25,6 +25,7 @@ func (s *Supervisor) describe(n *node) collect.Node {
 	defer s.mu.Unlock()
 	return collect.Node{
 		Name: n.Node.Name, Addr: n.Node.Addr, Fleet: n.Fleet, FleetID: n.FleetID, Confined: n.Confine != nil,
+		Release: n.Node.Release, Secrets: n.secrets, Adopted: n.born.IsZero(),
 		Log: n.home.log(), Bookmark: filepath.Join(string(n.home), "forwarded"), Exited: n.exited,
 	}
 }

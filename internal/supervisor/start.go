@@ -108,7 +108,7 @@ func (s *Supervisor) start(o host.StartOrder) (err error) {
 		// Its broker goes through the proxy for it.
 		n.Confine, o.Config.Store.Proxies = confinementOf(o), nil
 	}
-	n.keyring = s.keyring()
+	n.keyring, n.secrets = s.keyring(), launch.SecretsIn(o.Env)
 	o.Config = s.withOwnKeys(o.Config, n.keyHolder())
 	if !o.Confined {
 		o.Config.RollSocket = n.home.rollSocket()

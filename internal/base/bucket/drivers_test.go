@@ -123,7 +123,38 @@ func TestSoftDeleteCountsAsKeepingVersions(t *testing.T) {
 	}
 }
 
-func TestOnlyTigrisIsAskedForConsistency(t *testing.T) {
+func TestWhatGoogleKeepsIsFoundBehindEmptyPages(t *testing.T) {
+	for _, listing := range []string{"versions", "softDeleted"} {
+		config := scripted(t, bucket.Google, func(w http.ResponseWriter, r *http.Request) {
+			page := `"items": []`
+			if r.URL.Query().Get(listing) == "true" {
+				page = map[string]string{"": `"nextPageToken": "1"`, "1": `"nextPageToken": "2"`, "2": `"items": [{"name": "k"}]`}[r.URL.Query().Get("pageToken")]
+			}
+			fmt.Fprintf(w, `{"kind": "storage#objects", "generation": "7", %s}`, page)
+		})
+		if keeps, err := testkit.Must(bucket.NewVersionProbe(config)).KeepsVersions(t.Context()); !keeps || err != nil {
+			t.Errorf("%s: %t, %v", listing, keeps, err)
+		}
+	}
+}
+
+func TestAKeyThatGoogleListsBehindAnEmptyPageIsNotMissing(t *testing.T) {
+	b := storetest.Open(t, scripted(t, bucket.Google, func(w http.ResponseWriter, r *http.Request) {
+		switch query := r.URL.Query(); {
+		case !query.Has("prefix"):
+			w.WriteHeader(http.StatusNotFound)
+		case query.Has("pageToken"):
+			fmt.Fprintf(w, `{"kind": "storage#objects", "items": [{"name": %q}]}`, query.Get("prefix"))
+		default:
+			fmt.Fprint(w, `{"kind": "storage#objects", "nextPageToken": "1"}`)
+		}
+	}))
+	if _, err := b.Get(t.Context(), "k"); err == nil || errors.Is(err, bucket.ErrNotFound) {
+		t.Errorf("got %v", err)
+	}
+}
+
+func TestTigrisIsAskedForConsistencyUnderAnyName(t *testing.T) {
 	var asked atomic.Int32
 	server := httptest.NewServer(http.HandlerFunc(func(_ http.ResponseWriter, r *http.Request) {
 		if r.Header.Get("X-Tigris-Consistent") == "true" {
@@ -134,11 +165,11 @@ func TestOnlyTigrisIsAskedForConsistency(t *testing.T) {
 	local := func(ctx context.Context, network, _ string) (net.Conn, error) {
 		return new(net.Dialer).DialContext(ctx, network, server.Listener.Addr().String())
 	}
-	for host, want := range map[string]int32{"b.fly.storage.tigris.dev": 4, "t3.storage.dev": 4, "mystorage.dev": 0} {
+	for _, host := range []string{"b.fly.storage.tigris.dev", "t3.storage.dev", "store.example.com"} {
 		ctx, b := t.Context(), storetest.Open(t, bucket.Config{Endpoints: []string{"http://" + host}, Bucket: "b", AccessKey: "a", SecretKey: "s", Dial: local})
 		_ = errors.Join(errorOf(b.Get(ctx, "k")), errorOf(b.Put(ctx, "k", nil, always)), errorOf(b.List(ctx, "", "")), b.Delete(ctx, "k"))
-		if got := asked.Swap(0); got != want {
-			t.Errorf("%s was asked %d times, want %d", host, got, want)
+		if got := asked.Swap(0); got != 4 {
+			t.Errorf("%s was asked in %d of 4 requests", host, got)
 		}
 	}
 }

@@ -34,7 +34,6 @@ type endpoint struct {
 	keys        aws.CredentialsProvider
 	signer      atomic.Pointer[signer]
 	s3          *s3.Client
-	tigris      bool
 	// skew is how far the store's clock was ahead, when it last refused a signature.
 	skew atomic.Int64
 	// witness, unless nil, has the header that marks a witness's requests.
@@ -54,7 +53,7 @@ func newEndpoint(c Config, address string) (*endpoint, error) {
 	if host := parsed.Hostname(); !c.VirtualHosted && strings.HasPrefix(host, c.Bucket+".s3") && strings.Contains(host, ".amazonaws.com") {
 		return nil, fmt.Errorf("the store's endpoint %q names the bucket: add --s3-virtual-hosted, or give the region's, such as https://s3.%s.amazonaws.com", address, c.Region)
 	}
-	e := &endpoint{url: *parsed, config: c, connections: newConnections(c), keys: c.provider(), tigris: isTigris(parsed.Hostname())}
+	e := &endpoint{url: *parsed, config: c, connections: newConnections(c), keys: c.provider()}
 	options := s3.Options{
 		BaseEndpoint: &address, UsePathStyle: true, Region: c.Region, Credentials: e.keys,
 		HTTPClient: e, HTTPSignerV4: e, Retryer: aws.NopRetryer{},
@@ -144,6 +143,10 @@ func (e *endpoint) metered(request *http.Request, via class) (*http.Response, er
 // Do is how the SDK's S3 client sends a request.
 func (e *endpoint) Do(request *http.Request) (*http.Response, error) { return e.do(request, reads) }
 
+// tigrisConsistent sends a request through the bucket's one leader. By default Tigris is consistent only within a region, which no probe
+// from one machine can see. Every store is sent the header, since any name may lead to Tigris, and other stores pass over it.
+const tigrisConsistent = "X-Tigris-Consistent"
+
 // do sends one request, follows no redirect, and keeps track of the store's position and clock.
 func (e *endpoint) do(request *http.Request, via class) (*http.Response, error) {
 	if seen := e.position(); seen.Commit != 0 {
@@ -152,9 +155,7 @@ func (e *endpoint) do(request *http.Request, via class) (*http.Response, error) 
 	if mark := e.witness.Load(); mark != nil {
 		request.Header.Set(mark.header, mark.controller)
 	}
-	if e.tigris {
-		request.Header.Set(tigrisConsistent, "true")
-	}
+	request.Header.Set(tigrisConsistent, "true")
 	response, err := e.connections.roundTrip(request, via)
 	if err != nil {
 		return nil, err

@@ -10,6 +10,7 @@ import (
 	"sluice.dev/sluice/internal/base/record"
 	"sluice.dev/sluice/internal/base/rpc"
 	"sluice.dev/sluice/internal/base/telemetry"
+	"sluice.dev/sluice/internal/controller/observe"
 	"sluice.dev/sluice/internal/protocol/cluster"
 	"sluice.dev/sluice/internal/protocol/evidence"
 	"sluice.dev/sluice/internal/protocol/fleet"
@@ -33,11 +34,14 @@ func (p *process) nodeCredentials(fleetID string) rpc.Credentials {
 	return p.cluster.Credentials(cluster.Nodes(fleetID))
 }
 
-// maskOf waits for the store. It fails with fs.ErrNotExist if the node's fleet has been deleted.
+// maskOf waits for the store. It fails with fs.ErrNotExist if the node's fleet has been deleted, or its secrets are not known.
 func (p *process) maskOf(ctx context.Context, n collect.Node) (*evidence.Masker, error) {
 	found, err := record.Read[fleet.Fleet](ctx, p.store, fleet.Key(n.Fleet))
 	if errors.Is(err, bucket.ErrNotFound) || err == nil && found.Value.ID != n.FleetID {
 		err = fs.ErrNotExist
 	}
-	return fleet.NewVault(p.cluster).Mask(found.Value), err
+	if _, dry := observe.DryRunOf(n.Release); dry && n.Adopted { // No record has a dry run's secrets.
+		err = fs.ErrNotExist
+	}
+	return evidence.Mask(append(fleet.NewVault(p.cluster).SecretValues(found.Value), n.Secrets...)), err
 }

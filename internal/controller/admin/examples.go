@@ -10,7 +10,10 @@ import (
 	"sync"
 	"time"
 
+	"golang.org/x/sync/errgroup"
+
 	"sluice.dev/sluice/internal/base/rpc"
+	"sluice.dev/sluice/internal/controller/audit"
 	"sluice.dev/sluice/internal/protocol/compare"
 	"sluice.dev/sluice/internal/protocol/fleet"
 	"sluice.dev/sluice/internal/protocol/lease"
@@ -72,8 +75,10 @@ func (s *server) exampleCell(ctx context.Context, e ExampleRef) (cell samples.Ex
 	}
 	replay.Mask(s.vault.Mask(f).Replace)
 	replay.FixedTimes = f.FixedTimes
-	cell.Replay, err = replay.Encode()
-	return cell, err
+	if cell.Replay, err = replay.Encode(); err != nil {
+		return samples.ExampleCell{}, err
+	}
+	return cell, s.recordShown(ctx, cell.Cells)
 }
 
 // holdersOf returns the nodes that have a fleet's cells, in the order of their names, and a client for them.
@@ -115,10 +120,29 @@ func (s *server) examples(ctx context.Context, ref Ref) (found Examples, _ error
 			}
 		}
 	}
-	return found, nil
+	var cells []string
+	for _, e := range found.Examples {
+		cells = append(cells, e.Cell)
+	}
+	return found, s.recordShown(ctx, cells)
 }
 
-// askExamples leaves out the nodes that give no answer, as those of 0.5.0 do.
+// recordShown repeats the call's deed for each cell whose data its answer has. The call itself could name none.
+func (s *server) recordShown(ctx context.Context, cells []string) error {
+	whole := deedOf(ctx)
+	var saves errgroup.Group
+	saves.SetLimit(mostExamples)
+	for _, cell := range slices.Compact(slices.Sorted(slices.Values(cells))) {
+		e := whole.event
+		if e.Kind, e.Cell = "cell", cell; e.Call != "" {
+			e.Call += "/" + audit.HashOf(cell)
+		}
+		saves.Go(func() error { return s.saveEvent(ctx, whole.fleet, e, recordPatience) })
+	}
+	return saves.Wait()
+}
+
+// askExamples leaves out the nodes that give no answer.
 func askExamples(ctx context.Context, client *rpc.Client, nodes []lease.Node, wanted samples.Wanted) []samples.Example {
 	ctx, cancel := context.WithTimeout(ctx, examplePatience)
 	defer cancel()

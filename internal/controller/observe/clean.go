@@ -77,6 +77,9 @@ func (o *Fleet) lastWords(n *Node, line string) string {
 	if line == "" || n.Report != nil && !byRuntime {
 		return ""
 	}
+	if _, known := o.Release(n.Release); n.OnDryRun() && !known { // Its secrets cannot be masked, as under a new leader.
+		return ""
+	}
 	o.mask(&line)
 	return "; logged: " + line
 }

@@ -1,6 +1,6 @@
 // Package redact takes the names of cells out of what the controller has written for people. It does no I/O.
 //
-// Such text names a cell in one of two ways: cell "NAME", or cells such as "NAME", "NAME".
+// Such text names a cell in one of two ways: cell "NAME", or cells such as "NAME", "NAME". The labels of a check's series may do so too.
 package redact
 
 import (
@@ -22,6 +22,9 @@ var (
 	// listed is a name, or what an earlier purge has left of one.
 	listed  = `(?:` + quotedName + `|` + regexp.QuoteMeta(purged) + `)`
 	mention = regexp.MustCompile(`\bcell(?:s such as)? ` + listed + `(?:, ` + listed + `)*`)
+	// series is as a check's answer quotes one: is 5 for errors{cell="NAME"}. The answer may have been cut anywhere.
+	series = regexp.MustCompile(`\bis \S+ for [^\s{]*\{(?:` + quotedName + `|[^"}])*(?:\}|(?s:.*))`)
+	label  = regexp.MustCompile(quotedName + `|"(?s:.*)`)
 )
 
 const (
@@ -45,7 +48,14 @@ func without(text, instead string, hides func(name string) bool) string {
 	if hidden != text {
 		hidden, _, _ = strings.Cut(hidden, "; logged: ")
 	}
-	return hidden
+	return series.ReplaceAllStringFunc(hidden, func(labels string) string {
+		return label.ReplaceAllStringFunc(labels, func(q string) string {
+			if value, err := strconv.Unquote(q); err == nil && !hides(value) {
+				return q
+			}
+			return instead // What is left of a label that was cut could be anyone's name.
+		})
+	})
 }
 
 // Names has cells that have lately been purged. The zero value has none.

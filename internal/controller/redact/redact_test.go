@@ -13,6 +13,21 @@ import (
 	"sluice.dev/sluice/internal/protocol/fleet"
 )
 
+func TestTheLabelsOfAChecksSeriesNameNoCellHoweverTheyAreCut(t *testing.T) {
+	const answer = `errors is 5 for app:errors{a="x\"} ", cell="marker", zone="west"}, above its max of 1`
+	var names Names
+	names.Add([]string{"marker"})
+	for length := range len(answer) + 1 {
+		verdict := "release 2 is bad: checks: " + answer[:length] + "…"
+		if told := NamelessText(verdict) + names.Text(verdict); strings.Contains(told, `"mar`) {
+			t.Errorf("%s became %s", verdict, told)
+		}
+	}
+	if got, want := names.Text(answer), strings.Replace(answer, `"marker"`, purged, 1); got != want {
+		t.Errorf("after a purge it is %s", got)
+	}
+}
+
 func TestOnlyPurgedNamesLeaveEventsAndVerdicts(t *testing.T) {
 	long := strings.Repeat("marker\t\"é", 25)
 	var names Names

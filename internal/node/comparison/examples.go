@@ -83,6 +83,7 @@ func (svc *Service) ExampleCell(ctx context.Context, id uint64) (cell stored.Exa
 	if i < 0 {
 		return cell, &rpc.Error{Status: http.StatusGone, Message: "the node no longer has that sample"}
 	}
+	cell.Cells = all[i].example.cells
 	admits := all[i].sample.trial.Task == sealed.Admit || all[i].route == compare.AdmitRoute
 	if cell.Replay, err = all[i].example.encodeReplay(admits); err != nil || admits {
 		return cell, err

@@ -7,16 +7,20 @@ import (
 	"sluice.dev/sluice/internal/protocol/evidence"
 )
 
-// Mask hides each secret in a fleet's history.
-func (v Vault) Mask(f Fleet) *evidence.Masker {
-	var all []string
-	for _, release := range f.Releases {
+// Mask hides each secret in a fleet's history, and those of releases that run without being in it, as a dry run's does.
+func (v Vault) Mask(f Fleet, unrecorded ...Release) *evidence.Masker {
+	return evidence.Mask(v.SecretValues(f, unrecorded...))
+}
+
+// SecretValues returns what Mask hides.
+func (v Vault) SecretValues(f Fleet, unrecorded ...Release) (all []string) {
+	for _, release := range slices.Concat(f.Releases, unrecorded) {
 		shared := release.Config.Shared
 		// No node is started with secrets that do not open.
 		secrets, _ := v.Environ(f.ID, Config{Secrets: release.Config.Secrets, Shared: Shared{Owner: shared.Owner, Secrets: shared.Secrets}})
 		all = slices.AppendSeq(all, maps.Values(secrets))
 	}
-	return evidence.Mask(all)
+	return all
 }
 
 // SecretNames lists the variables of Environ whose values are secrets.

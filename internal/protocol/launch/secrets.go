@@ -12,9 +12,16 @@ const envSecrets = "SLUICE_NODE_SECRETS"
 func MarkSecrets(env map[string]string, names []string) { env[envSecrets] = strings.Join(names, " ") }
 
 // Secrets returns the values of this process's secrets.
-func Secrets() (values []string) {
-	for name := range strings.FieldsSeq(os.Getenv(envSecrets)) {
-		values = append(values, os.Getenv(name))
+func Secrets() []string { return secretsOf(os.Getenv) }
+
+// SecretsIn returns the values of the secrets in a node's environment.
+func SecretsIn(env map[string]string) []string {
+	return secretsOf(func(name string) string { return env[name] })
+}
+
+func secretsOf(variable func(name string) string) (values []string) {
+	for name := range strings.FieldsSeq(variable(envSecrets)) {
+		values = append(values, variable(name))
 	}
 	return values
 }

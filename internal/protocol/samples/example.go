@@ -57,6 +57,8 @@ func AskExamples(ctx context.Context, client *rpc.Client, addr string, w Wanted)
 // ExampleCell is an example's SQLite file, which is empty if the event found no cell.
 type ExampleCell struct {
 	File []byte `json:"file"`
+	// Cells are those that File and Replay have something of. A node of 0.6.0 names none.
+	Cells []string `json:"cells,omitempty"`
 	// Later says that it is the cell as it is now, since the state that the event found has gone.
 	Later bool `json:"later,omitempty"`
 	// Replay is an encoded one.

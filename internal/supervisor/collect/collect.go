@@ -12,6 +12,10 @@ import (
 type Node struct {
 	Name, Addr     string
 	Fleet, FleetID string
+	Release        int
+	// Secrets are those that the node was started with, unless it is Adopted from an earlier supervisor.
+	Secrets []string
+	Adopted bool
 	// Confined says that the node is a preview's, and not trusted.
 	Confined bool
 	// Log is the file that has the node's output, and Bookmark the one that says how far that has been forwarded.

@@ -88,13 +88,28 @@ func (d driver) List(ctx context.Context, prefix, from, token string) ([]bucket.
 	if token != "" {
 		call.PageToken(token)
 	}
-	return page(ctx, call)
+	listed, next, err := page(ctx, call)
+	return listed, next, translate(err)
 }
 
+// firstListed returns the first key of a listing, or none. Any page may be empty although more follow.
+func firstListed(ctx context.Context, call *storage.ObjectsListCall) (string, error) {
+	for {
+		listed, next, err := page(ctx, call)
+		if len(listed) > 0 {
+			return listed[0].Key, nil
+		} else if err != nil || next == "" {
+			return "", err
+		}
+		call.PageToken(next)
+	}
+}
+
+// page leaves its error to be translated.
 func page(ctx context.Context, call *storage.ObjectsListCall) ([]bucket.Info, string, error) {
 	answer, err := call.Fields("kind", "nextPageToken", "items(name,size,generation)").Context(ctx).Do()
 	if err != nil {
-		return nil, "", translate(err)
+		return nil, "", err
 	} else if answer == nil || answer.Kind != "storage#objects" {
 		return nil, "", errors.New("the answer is not a listing")
 	}
@@ -114,14 +129,14 @@ func (d driver) KeepsVersions(ctx context.Context, key string) (bool, error) {
 	if err := d.Delete(ctx, key); err != nil {
 		return false, err
 	}
-	if kept, _, err := page(ctx, d.objects.List(d.bucket).Prefix(key).Versions(true)); err != nil || len(kept) > 0 {
-		return len(kept) > 0, err
+	if kept, err := firstListed(ctx, d.objects.List(d.bucket).Prefix(key).Versions(true)); err != nil || kept != "" {
+		return kept != "", translate(err)
 	}
-	kept, err := d.objects.List(d.bucket).Prefix(key).SoftDeleted(true).Context(ctx).Do()
+	kept, err := firstListed(ctx, d.objects.List(d.bucket).Prefix(key).SoftDeleted(true))
 	if answer, ok := errors.AsType[*googleapi.Error](err); ok && answer.Code == http.StatusBadRequest {
 		return false, nil // Only a bucket with soft delete can be asked.
 	}
-	return kept != nil && len(kept.Items) > 0, translate(err)
+	return kept != "", translate(err)
 }
 
 // translateFor takes a 404 to mean that the key is missing only if it says so, or a listing agrees.
@@ -133,11 +148,11 @@ func (d driver) translateFor(ctx context.Context, key string, err error) error {
 	} else if strings.Contains(answer.Body, "No such object") {
 		return bucket.ErrNotFound
 	}
-	listed, _, err := page(ctx, d.objects.List(d.bucket).Prefix(key).MaxResults(1))
-	if len(listed) > 0 && listed[0].Key == key {
+	listed, err := firstListed(ctx, d.objects.List(d.bucket).Prefix(key).MaxResults(1))
+	if listed == key {
 		return errors.New("it was not found, and is listed now")
 	}
-	return cmp.Or(err, bucket.ErrNotFound)
+	return cmp.Or(translate(err), bucket.ErrNotFound)
 }
 
 func translate(err error) error {

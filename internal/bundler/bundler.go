@@ -82,7 +82,9 @@ func IsApp(path string) bool {
 }
 
 // Build bundles the app in dir with all that it imports. It runs none of the app's code, and checks no types.
-func Build(dir string) (Result, error) {
+func Build(dir string) (Result, error) { return buildNoting(dir, nil) }
+
+func buildNoting(dir string, read *inputs) (Result, error) {
 	dir, err := filepath.Abs(dir)
 	if err == nil {
 		dir, err = filepath.EvalSymlinks(dir)
@@ -113,13 +115,13 @@ func Build(dir string) (Result, error) {
 		Platform: api.PlatformNode, Format: api.FormatESModule, Engines: target, KeepNames: true, Banner: map[string]string{"js": head},
 		Sourcemap: api.SourceMapLinked, SourcesContent: api.SourcesContentExclude, SourceRoot: "/app/",
 		Loader: map[string]api.Loader{".html": api.LoaderText, ".css": api.LoaderText, ".wasm": api.LoaderBinary, ".node": api.LoaderEmpty},
-		Plugins: []api.Plugin{{Name: "sluice", Setup: func(build api.PluginBuild) {
+		Plugins: append(read.plugins(dir), api.Plugin{Name: "sluice", Setup: func(build api.PluginBuild) {
 			resolveStart(build, dir)
 			external.resolve(build)
 			resolveOwnImports(build, dir)
-			resolveBrowserScripts(build, dir)
+			resolveBrowserScripts(build, dir, read)
 			loadSQL(build)
-		}}},
+		}}),
 	})
 	if len(built.Errors) > 0 {
 		return Result{}, buildError(dir, built.Errors)

@@ -1,7 +1,6 @@
 package cli
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -23,7 +22,7 @@ import (
 
 func devCommand(g *globals) *cobra.Command {
 	o := dev.Options{Log: os.Stderr}
-	var feedURL, replayDir string
+	var replayDir string
 	var inspect bool
 	cmd := &cobra.Command{
 		Use: "dev [DIR]", Short: "Run a cluster and the app in DIR, and deploy it again on each save", Args: cobra.MaximumNArgs(1),
@@ -49,18 +48,14 @@ func devCommand(g *globals) *cobra.Command {
 				defer os.RemoveAll(o.Dir)
 				o.Listen, o.Orders, o.Answers = anyLocalPort, cmd.InOrStdin(), cmd.OutOrStdout()
 			}
-			o.ReadFleetFile = func(app string) (fleet.File, error) {
-				file, err := readDevFleetFile(cmd, app)
-				file.Feed.URL = cmp.Or(feedURL, file.Feed.IfLocal().URL)
-				return file, err
-			}
+			o.ReadFleetFile = func(app string) (fleet.File, error) { return readDevFleetFile(cmd, app) }
 			o.Live = func(f dev.Fleet) error { return announceDev(ctx, cmd, g, f, o.Once) }
 			return dev.Run(ctx, o)
 		},
 	}
 	cmd.Flags().StringVar(&o.Listen, "listen", "127.0.0.1:8080", "the gateway's `address`; port 0 picks a free one")
 	cmd.Flags().BoolVar(&o.Once, "test", false, "for tests: deploy once, on a free port and with temporary data, and stop when standard input ends")
-	cmd.Flags().StringVar(&feedURL, "feed", "", "the `URL` that takes the feed; by default the fleet file's, if that is on this machine")
+	cmd.Flags().StringVar(&o.FeedURL, "feed", "", "the `URL` that takes the feed; by default the fleet file's, if that is on this machine")
 	cmd.Flags().StringVar(&replayDir, "replay", "", "only run the samples that rollout diff has saved in this `folder`, and exit 1 if any differs from the old release")
 	cmd.Flags().BoolVar(&inspect, "inspect", false, "with --replay: wait for a debugger, and set no time limit")
 	cmd.MarkFlagsMutuallyExclusive("listen", "test", "replay")

@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"io"
+	"net/http"
 	"slices"
 	"strings"
 	"unicode/utf8"
@@ -131,7 +132,7 @@ func plantSeed(ctx context.Context, s session, preview admin.Receipt, seed strin
 	change := admin.NewChange(preview.Fleet, admin.Planting{}).Under(fleet.Order{Seen: fleet.Seen{ID: preview.ID}})
 	for !change.With.Done {
 		if change.With, err = admin.PlantSeed.Call(ctx, s.Client, change); err != nil {
-			return fmt.Errorf("%s serves, but has not had all of its seed, so run the command again: %w", preview.Fleet, err)
+			return plantingFailure(preview.Fleet, err)
 		}
 	}
 	if planted := change.With; planted.Seed != seed {
@@ -140,4 +141,12 @@ func plantSeed(ctx context.Context, s session, preview admin.Receipt, seed strin
 		s.note("%s has had the %d cell%s of the seed %s.", preview.Fleet, planted.Cells, textIf(planted.Cells != 1, "s"), seed)
 	}
 	return nil
+}
+
+// plantingFailure is never bad input, since the preview has been made. It advises a repeat only if that can help.
+func plantingFailure(preview string, err error) error {
+	if status := refusalStatus(err); isBadInput(err) || status == http.StatusConflict {
+		return fmt.Errorf("%s serves, but without its seed: %s", preview, err.Error())
+	}
+	return fmt.Errorf("%s serves, but has not had all of its seed, so run the command again: %w", preview, err)
 }

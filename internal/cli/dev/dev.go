@@ -27,6 +27,8 @@ type Options struct {
 	// App is the folder that is deployed, and Dir that of the cluster's data.
 	App, Dir string
 	Listen   string
+	// FeedURL, if set, takes the feed in the place of the fleet file's consumer.
+	FeedURL string
 	// ReadFleetFile is called before each deploy.
 	ReadFleetFile func(app string) (fleet.File, error)
 	// Once deploys only the source as it is now, and fails if that does.
@@ -99,9 +101,10 @@ func (r *run) command(ctx context.Context, args ...string) *exec.Cmd {
 // startCluster returns once the cluster is ready. It calls ended when that has stopped.
 func (r *run) startCluster(ctx context.Context, ended func()) error {
 	cmd := r.command(ctx, "up", "--dir", r.Dir, "--listen", r.Listen, "--json")
+	cmd.Env = append(os.Environ(), fleet.EnvDevelopment+"="+r.FeedURL)
 	if r.Once {
 		cmd.Args = append(cmd.Args, "--hosts", "1")
-		cmd.Env = append(os.Environ(), testclock.Env+"="+r.clockFile())
+		cmd.Env = append(cmd.Env, testclock.Env+"="+r.clockFile())
 	}
 	said, stdout := io.Pipe()
 	cmd.Stdout = stdout
@@ -143,10 +146,11 @@ func (r *run) announce(ctx context.Context) error {
 // untilChange returns a context that ends at the next save. So a save does not wait for the verdict on the one before.
 func (r *run) untilChange(ctx context.Context) context.Context {
 	current, outdate := context.WithCancel(ctx)
-	deployed := fingerprint(r.App)
+	inputs := inputsOf(ctx, r.App)
+	deployed := fingerprint(r.App, inputs)
 	r.children.Go(func() {
 		defer outdate()
-		awaitChange(ctx, deployed, func() uint64 { return fingerprint(r.App) })
+		awaitChange(ctx, deployed, func() uint64 { return fingerprint(r.App, inputs) })
 	})
 	return current
 }
@@ -160,7 +164,7 @@ func (r *run) deploy(ctx context.Context, app string, flags ...string) error {
 	}
 	defaults := fleet.DefaultSpec()
 	file.Name, file.Nodes, file.Rollout = r.Name, defaults.Nodes, defaults.Rollout
-	file.Rollout.Watch, file.Rollout.Rehearse, file.Rollout.Compare, file.Notify = 0, 0, fleet.ReportOnDifference, nil
+	file.Rollout.Watch, file.Rollout.Rehearse, file.Rollout.Compare = 0, 0, fleet.ReportOnDifference
 	file.Team = fleet.TeamPolicy{} // Its one user accepts every change of routes.
 	order := fleet.Order{On: fleet.OnLive, Accept: fleet.Routes{fleet.AllRoutes}}
 	if _, err := admin.Apply.Call(ctx, admin.NewClient(r.Cluster), admin.NewChange(file.Name, file).Under(order)); err != nil {

@@ -21,6 +21,7 @@ import (
 	"sluice.dev/sluice/internal/protocol/cellops"
 	"sluice.dev/sluice/internal/protocol/cluster"
 	"sluice.dev/sluice/internal/protocol/control"
+	"sluice.dev/sluice/internal/protocol/fleet"
 	"sluice.dev/sluice/internal/protocol/host"
 )
 
@@ -131,7 +132,10 @@ func (r Controller) serve(p *process, listener net.Listener, witness *bucket.Wit
 	p.servePeers()
 	refusals := audit.NewRefusals(audit.Trail{Store: p.store})
 	refusals.KeepIn(filepath.Join(r.Dir, "refusals"))
-	api := admin.NewServer(admin.Config{Controller: c, Cluster: p.cluster, Bucket: p.store.Bucket, Issuer: issuer, Refusals: refusals, CheckRivals: others.Check})
+	api := admin.NewServer(admin.Config{
+		Controller: c, Cluster: p.cluster, Bucket: p.store.Bucket, Issuer: issuer, Refusals: refusals, CheckRivals: others.Check,
+		Development: fleet.DevelopmentOfProcess(),
+	})
 	p.Go(func() error {
 		defer refusals.Close()
 		return rpc.ServeOpen(p.ctx, listener, p.cluster.Credentials(cluster.Admin), api)

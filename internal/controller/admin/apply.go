@@ -14,6 +14,7 @@ import (
 const PlanApply Endpoint[Change[fleet.File], []string] = "/v1/apply/plan"
 
 func (s *server) apply(ctx context.Context, c Change[fleet.File]) (Receipt, error) {
+	c.With = s.Development.Confine(c.With)
 	if err := checkFileName(c); err != nil {
 		return Receipt{}, err
 	}
@@ -57,6 +58,7 @@ func (s *server) processesIfRoutesChange(ctx context.Context, file fleet.File) (
 }
 
 func (s *server) planApply(ctx context.Context, c Change[fleet.File]) ([]string, error) {
+	c.With = s.Development.Confine(c.With)
 	if err := checkFileName(c); err != nil {
 		return nil, err
 	}

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"strings"
 	"time"
 
 	"sluice.dev/sluice/internal/base/bucket"
@@ -109,7 +110,8 @@ func (s *server) plantCell(ctx context.Context, preview fleet.Fleet, shelf seeds
 	terms := cellops.ImportTerms{Cell: cell, Replace: true, Key: key, MayRepeat: true}
 	err = s.importCell(ctx, cellImport{CellRef{Ref{preview.Name}, Pin{preview.ID}, cellops.Target{Cell: cell}}, terms}, bytes.NewReader(file))
 	if refused, ok := errors.AsType[*rpc.Error](err); ok {
-		return &rpc.Error{Status: refused.Status, Message: fmt.Sprintf("the preview does not take a cell of the seed: %s", refused.Message)}
+		why, _, _ := strings.Cut(refused.Message, "; --force") // That is a flag of `cell import`.
+		return &rpc.Error{Status: refused.Status, Message: fmt.Sprintf("the preview does not take a cell of the seed: %s", why)}
 	}
 	return err
 }

@@ -82,6 +82,8 @@ type Config struct {
 	Issuer bucket.Issuer
 	// Refusals, unless nil, takes the place of the server's own, so that its owner can save them as the process ends.
 	Refusals *audit.Refusals
+	// Development is nil unless the cluster is that of `sluice dev`.
+	Development *fleet.Development
 	// CheckRivals, unless nil, fails if another controller may lead. It is asked when the store cannot tell.
 	CheckRivals func(context.Context) error
 }

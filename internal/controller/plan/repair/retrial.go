@@ -33,7 +33,7 @@ func (p planner) retry(pool *place.Pool) (retirements []action.Action) {
 
 // trialHosts returns those on which the newest release has started since one that is in doubt began to fail, and that one has not been tried since.
 func (p planner) trialHosts(release int) (hosts []*diagnose.Host) {
-	if !p.HostsInDoubt(release) {
+	if !p.HostsInDoubt(release) || !p.hasCells(release) {
 		return nil
 	}
 	for i := range p.Hosts {
@@ -44,6 +44,16 @@ func (p planner) trialHosts(release int) (hosts []*diagnose.Host) {
 		}
 	}
 	return hosts
+}
+
+// hasCells reports whether some range is on a release, or would go to it. Nothing depends on whether any other starts.
+func (p planner) hasCells(release int) bool {
+	for _, floor := range p.Unheld {
+		if p.ownRelease(floor) == release {
+			return true
+		}
+	}
+	return release == p.Record.Progress.LastCompleted() || p.Holders.Any(func(n *node) bool { return n.Release == release })
 }
 
 // hasPlace reports whether a host is starting a node of a release, or has room for one, whatever has lately failed there.

@@ -26,12 +26,16 @@ func (s *server) mountPrograms() {
 	serveUpload(s, uploadPath+"{digest}", rule, programPatience, func(r *http.Request) string { return r.PathValue("digest") }, s.upload)
 }
 
+// hasProgram shows a preview token only what its fleet's tokens have uploaded. A digest alone must not let it run another's program.
 func (s *server) hasProgram(ctx context.Context, digest string) (bool, error) {
 	if !digestPattern.MatchString(digest) {
 		return false, invalid("%.80q is not a SHA-256 in hex", digest)
 	}
 	s.sweeper.keep(digest)
 	listed, err := s.store.List(ctx, cluster.ProgramKey(digest), "")
+	if who := callerOf(ctx); who.Role == "" && len(listed) > 0 {
+		return s.isChargedTo(ctx, who.Fleet, digest)
+	}
 	return len(listed) > 0, err
 }
 

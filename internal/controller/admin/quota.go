@@ -3,6 +3,7 @@ package admin
 import (
 	"context"
 	"fmt"
+	"slices"
 
 	"sluice.dev/sluice/internal/base/bucket"
 	"sluice.dev/sluice/internal/base/record"
@@ -30,6 +31,16 @@ func readCharges(ctx context.Context, store record.Store) (charges []charge, _ e
 		}
 	}
 	return charges, err
+}
+
+// isChargedTo reports whether one of a fleet's preview tokens has uploaded a program that is still stored.
+func (s *server) isChargedTo(ctx context.Context, parentName, digest string) (bool, error) {
+	parent, err := s.Controller.Fleet(parentName)
+	if err != nil {
+		return false, err
+	}
+	charges, err := readCharges(ctx, s.store)
+	return slices.ContainsFunc(charges, func(c charge) bool { return c.digest == digest && c.parentID == parent.ID }), err
 }
 
 func keysOfCharges(charges []charge, programKey string) (keys []string) {

@@ -24,6 +24,10 @@ func (w *world) createPreview(c *Client, parent, name string) error {
 	return err
 }
 
+func (w *world) uploadProgram(c *Client) {
+	w.must(c.post(w.t.Context(), w.addrs[0], uploadPath+w.program, bytes.NewReader(zstd.EncodeTo(nil, []byte("program")))))
+}
+
 // knock calls a path about a fleet, and returns the status.
 func (w *world) knock(token, path, name string) int {
 	client := rpc.NewClient(rpc.Credentials{Token: token})
@@ -37,6 +41,7 @@ func TestEachTokenReachesOnlyItsOwn(t *testing.T) {
 	preview := NewPreviewToken("notes")
 	_, err := AddToken.Call(t.Context(), w.client, NewChange("notes", fleet.Token{Name: "ci", Hash: fleet.HashToken(preview)}))
 	w.must(err)
+	w.uploadProgram(w.clientWith(preview))
 	w.must(w.createPreview(w.clientWith(preview), "notes", "pr"))
 	w.must(w.createPreview(w.client, "other", "pr"))
 	session := w.session(w.config.Credentials(cluster.Admin).Token)
@@ -83,6 +88,25 @@ func TestEachTokenReachesOnlyItsOwn(t *testing.T) {
 	w.must(err)
 	if status := w.knock(preview, string(Previews), "notes"); status != http.StatusUnauthorized {
 		t.Errorf("a revoked token: status %d", status)
+	}
+}
+
+func TestAPreviewTokenRunsOnlyWhatItsFleetsTokensHaveUploaded(t *testing.T) {
+	w := newWorld(t)
+	w.apply("name: other")
+	for _, name := range []string{"notes", "other"} {
+		token := NewPreviewToken(name)
+		_, err := AddToken.Call(t.Context(), w.client, NewChange(name, fleet.Token{Name: "ci", Hash: fleet.HashToken(token)}))
+		w.must(err)
+		job := w.clientWith(token)
+		if has, err := HasProgram.Call(t.Context(), job, w.program); has || err != nil {
+			t.Errorf("%s's token sees the program: %t, %v", name, has, err)
+		}
+		if err := w.createPreview(job, name, "pr"); statusOf(err) != http.StatusBadRequest {
+			t.Errorf("%s's token names the program by its digest: %v", name, err)
+		}
+		w.uploadProgram(job)
+		w.must(w.createPreview(job, name, "pr"))
 	}
 }
 

@@ -68,7 +68,7 @@ A prototype's study reckoned that a new bucket at Google takes about 1,000 write
 ## Tigris, and EKS Pod Identity
 
 Tigris is by default consistent only within a region, which a probe from one machine cannot see. A warning would leave the default unsafe, and a refusal would also bar buckets that are strongly consistent.
-So every request to its hosts has `X-Tigris-Consistent`. A domain of one's own in front of it is not recognized.
+So every request has `X-Tigris-Consistent`. At first only those to its own hosts had, which [missed a domain in front of it](bug-tigris-under-another-name.md).
 
 Pod Identity's session tags pass on to a chained role. They need `sts:TagSession`, and are reported to take 74% of the room that a preview's policy needs too. Either failure used to leave a preview waiting.
 `preview create` is now refused, and names `--disable-session-tags`. Neither service was run.

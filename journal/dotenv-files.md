@@ -3,7 +3,7 @@
 Twenty secrets took twenty commands and twenty releases. People have them in a dotenv file already, but that format has no specification, and a value that is read
 wrongly is a wrong password in production.
 
-**The parser** is Docker Compose's, from `compose-go`, which is maintained and reads quotes, escapes and values of several lines. `joho/godotenv` was the other
+**The parser** has since been [replaced](bug-dotenv-value-is-misread.md). It was Docker Compose's, from `compose-go`, which is maintained and reads quotes, escapes and values of several lines. `joho/godotenv` was the other
 candidate. It was not tried: it substitutes variables too, and its newest version is still 1.5.1. Reading Compose's source showed four things that had to be changed from outside:
 
 | Compose | here |

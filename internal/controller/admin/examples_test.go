@@ -16,7 +16,8 @@ import (
 
 func TestEachCellThatADiffShowsIsAudited(t *testing.T) {
 	w := newWorld(t)
-	differences := []compare.Difference{{Route: "GET /", Path: "status"}}
+	differences := make([]compare.Difference, 1)
+	differences[0].Path = "status"
 	w.progress("notes", func(p *fleet.Progress, newest int) {
 		p.Rollout.Release, p.Rollout.Comparison = newest, &fleet.Comparison{Differences: differences}
 	})

@@ -31,7 +31,7 @@ const headerBytes = 100
 func fileAfter(migrations int, content string) []byte {
 	header := make([]byte, headerBytes)
 	binary.BigEndian.PutUint32(header[60:], uint32(migrations))
-	return append(header, content...)
+	return slices.Concat(header, []byte(content))
 }
 
 func (s testShelf) must(err error) {

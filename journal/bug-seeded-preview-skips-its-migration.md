@@ -9,6 +9,7 @@ A branch that only lacked migration 2 was told to run the command again, with ex
 
 **Fix.** A seed records its migrations' digests, and no cell is planted unless the preview's list begins with them. A repair that the parent's ledger admits counts as the same migration.
 The command exits 1, and advises a repeat only for an error that may pass.
+The first version refused a seed after `--reset`, since the command planted before the new preview had told its migrations. Following the error's own advice on a real cluster showed that. Both the command and the leader now wait.
 
 **Cost.** A program's migrations are known only once it runs, so the preview exists by then. It serves without the seed until it is created again.
 

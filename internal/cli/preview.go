@@ -105,7 +105,7 @@ func previewCreateCommand(g *globals) *cobra.Command {
 	return w.addFlags(cmd, "the preview serves the program")
 }
 
-// followReset waits for a preview's release. If the controller resets the preview meanwhile, it returns the order's receipt under the new ID.
+// followReset waits for a preview's release. If the controller resets the preview meanwhile, it waits again, and returns the order's receipt under the new ID.
 func (w *waiting) followReset(ctx context.Context, s session, receipt admin.Receipt, change admin.Change[fleet.PreviewOrder]) (admin.Receipt, error) {
 	awaited := receipt
 	awaited.Release = cmp.Or(receipt.Release, receipt.Newest) // It may have joined a rollout.
@@ -132,6 +132,7 @@ func (w *waiting) followReset(ctx context.Context, s session, receipt admin.Rece
 	}
 	if latest.ID != receipt.ID {
 		s.note("Migrations disagreed with those applied, so %s has lost its cells and begun again.", receipt.Fleet)
+		return w.followReset(ctx, s, latest, change) // A seed waits for the new preview to serve.
 	}
 	return latest, nil
 }

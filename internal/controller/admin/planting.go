@@ -84,6 +84,9 @@ func (s *server) plantSeed(ctx context.Context, c Change[Planting]) (Planting, e
 
 // fittingMigrations returns a seed's migrations, if a preview's begin with them. A seed that does not name its own must have those of a seed made now.
 func (s *server) fittingMigrations(preview fleet.Fleet, seed seeds.Seed) (migrations migration.Applied, _ error) {
+	if preview.Progress.LastCompleted() == 0 {
+		return migrations, tryAgain("the preview does not serve yet, so its migrations are not known")
+	}
 	parent, err := s.Controller.Fleet(preview.Parent)
 	if err != nil {
 		return migrations, err

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"sluice.dev/sluice/internal/protocol/cellops"
+	"sluice.dev/sluice/internal/protocol/cluster"
 	"sluice.dev/sluice/internal/protocol/fleet"
 	"sluice.dev/sluice/internal/protocol/migration"
 )
@@ -46,6 +47,9 @@ func TestAPreviewWhoseMigrationsHavePartedFromTheSeedsGetsNoCellOfIt(t *testing.
 	w.must(err)
 	_, err = DeployPreview.Call(t.Context(), w.client, NewChange("notes", fleet.PreviewOrder{Name: "pr", Digest: w.program, TTL: time.Hour, Seed: "demo"}))
 	w.must(err)
+	if status := w.knock(w.config.Credentials(cluster.Admin).Token, string(PlantSeed), "pr.notes"); status != http.StatusServiceUnavailable {
+		t.Errorf("before the preview serves: status %d", status)
+	}
 	w.complete("pr.notes")
 	w.holdEverythingAt(func(http.ResponseWriter, *http.Request) { t.Error("a cell was imported") })
 	for want, scripts := range map[string][]migration.Digest{"which the program lacks": {1}, "another migration 2": {1, 3}} {

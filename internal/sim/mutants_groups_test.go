@@ -5,7 +5,7 @@ func init() {
 		removal
 		foundBy string
 	}{
-		{removal{"a held group stays on its release", "d.heldRanges[r]", "false"}, "TestSeeds/Grouped"},
+		{removal{"a held group stays on its release", "d.heldRanges[r]", "false"}, "TestAFixReachesTheCellsThatShareANodeWithAHeldGroup"},
 		{removal{"no other cell moves before a group's stage is passed", "s.beforeGroup() && !s.GoesFirst(source)", "false"}, "TestSeeds/Grouped"},
 		{removal{"a release is completed only without held groups", "n.OnlyHeld", "n.Apart"}, "TestSeeds/Grouped"},
 		{removal{"a named cell's range is split until it has no other", ", strangers > 0", ""}, "TestNoCellThatExistsGoesWithAGroupAndLaterOnesAreCounted"},

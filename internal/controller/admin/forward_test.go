@@ -32,8 +32,8 @@ func TestAStandbyServesACallerWhoCannotReachTheLeader(t *testing.T) {
 	w := newWorld(t)
 	viewer := w.token("wall", Viewer, "")
 	w.client = w.throughStandby(w.token("ada", Admin, ""))
-	if made := w.deploy(fleet.Options{}); made != 2 || describe(w.fleet("notes")).History[1].By != "ada" {
-		t.Errorf("release %d, in %+v", made, describe(w.fleet("notes")).History)
+	if made := w.deploy(fleet.Options{}); made != 2 || describe(caller{}, w.fleet("notes")).History[1].By != "ada" {
+		t.Errorf("release %d, in %+v", made, describe(caller{}, w.fleet("notes")).History)
 	}
 
 	file, imported := strings.Repeat("database", 1<<17), make(chan string, 1)

@@ -2,6 +2,7 @@ package admin
 
 import (
 	"net/http"
+	"slices"
 	"testing"
 	"time"
 
@@ -57,6 +58,19 @@ func TestADashboardsLinkGoesByTheClustersClock(t *testing.T) {
 		w.ahead.Add(int64(c.passes))
 		if got := w.knock(link, string(Status), "notes"); got != c.want {
 			t.Errorf("after another %s the link gets %d", c.passes, got)
+		}
+	}
+}
+
+func TestTheDashboardSaysWhoseRollbackEndsAPause(t *testing.T) {
+	w := newWorld(t)
+	w.must(w.member("ada", Deployer).deploys("ada's"))
+	_, err := Pause.Call(t.Context(), w.client, NewChange("notes", None{}).Under(w.seen()))
+	w.must(err)
+	for client, ends := range map[*Client]bool{w.client: true, w.clientWith(w.token("bob", Deployer, "")): false} {
+		d, err := Describe.Call(t.Context(), client, Ref{"notes"})
+		if w.must(err); slices.Contains(d.RollbackChanges, "The pause ends.") != ends {
+			t.Errorf("the dialog says %q", d.RollbackChanges)
 		}
 	}
 }

@@ -38,7 +38,7 @@ func (s *server) mountQueries() {
 		if !callerOf(ctx).Role.includes(Deployer) {
 			f.Spec = f.Spec.WithoutReceiversPaths()
 		}
-		return describe(f), err
+		return describe(callerOf(ctx), f), err
 	})
 	serve(s, PreviewAssets, view.orPreviewToken(ownParent), func(_ context.Context, r Ref) (fleet.Assets, error) {
 		f, err := s.Controller.Fleet(r.Fleet)
@@ -96,7 +96,7 @@ func (s *server) list(ctx context.Context, wanted func(fleet.Fleet) bool) ([]Sum
 	return list, nil
 }
 
-func describe(f fleet.Fleet) Description {
+func describe(who caller, f fleet.Fleet) Description {
 	d := Description{
 		Name: f.Name, ID: f.ID, Fork: f.Fork, Paused: f.Paused, Spec: f.Spec, Limits: f.Config.Limits, StrictReads: f.Config.StrictReads, Routes: f.Config.Routes,
 		Tokens: []string{}, History: []Release{},
@@ -106,7 +106,7 @@ func describe(f fleet.Fleet) Description {
 	for _, token := range f.Tokens {
 		d.Tokens = append(d.Tokens, token.Name)
 	}
-	if plan, ok := offeredRollback(f); ok {
+	if plan, ok := offeredRollback(f, who); ok {
 		d.RollbackTarget, d.RollbackChanges, d.RollbackTried = plan.Target, plan.Sentences(), plan.MissingMigrations > 0
 	}
 	d.Replaced = replaced(f)

@@ -76,10 +76,10 @@ func (s *server) rollback(ctx context.Context, c Change[int]) (Receipt, error) {
 }
 
 // offeredRollback is the plan of the dashboard's button. Since that names its target, it can offer the program's where a bare rollback is unclear.
-func offeredRollback(f fleet.Fleet) (fleet.RollbackPlan, bool) {
-	plan, err := f.PlanRollback(fleet.RollbackWish{})
+func offeredRollback(f fleet.Fleet, who caller) (fleet.RollbackPlan, bool) {
+	plan, err := f.PlanRollback(fleet.RollbackWish{ByAdmin: who.Role == Admin})
 	if unclear, ok := errors.AsType[fleet.UnclearRollbackError](err); ok && unclear.Earlier != 0 {
-		plan, err = f.PlanRollback(fleet.RollbackWish{To: unclear.Earlier})
+		plan, err = f.PlanRollback(fleet.RollbackWish{To: unclear.Earlier, ByAdmin: who.Role == Admin})
 	}
 	return plan, err == nil && !plan.Unchanged
 }

@@ -85,10 +85,10 @@ func (s *State) GoesFirst(n *node) bool {
 
 // offered returns, in order, those of a node's ranges that a step may take. A node that has groups' cells among others gives only some.
 func (s *State) offered(n *node) []keyspace.Range {
-	if !s.beforeGroup() {
-		return s.f.MayAdvance(n.Ranges)
+	if s.beforeGroup() && s.GoesFirst(n) {
+		return n.RangesOf(s.group.Group)
 	}
-	return n.RangesOf(s.group.Group)
+	return s.f.MayAdvance(n.Ranges)
 }
 
 // StepsPastGroups counts the steps from the canary's first on.

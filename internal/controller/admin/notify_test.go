@@ -36,7 +36,7 @@ func TestACommitStaysWithItsProgram(t *testing.T) {
 	w.must(deploy(good))
 	w.complete("notes")
 	testkit.Must(Env.Call(t.Context(), w.client, NewChange("notes", fleet.Edit{Set: map[string]string{"A": "1"}})))
-	if h := describe(w.fleet("notes")).History; len(h) != 3 || h[0].Commit != "" || h[1].Provenance != good || h[2].Provenance != good {
+	if h := describe(caller{}, w.fleet("notes")).History; len(h) != 3 || h[0].Commit != "" || h[1].Provenance != good || h[2].Provenance != good {
 		t.Errorf("the history is %+v", h)
 	}
 }

@@ -232,7 +232,7 @@ func TestHistoryAndEventsSayWho(t *testing.T) {
 		"notes: root: apply (creates the fleet)", "notes: root: deploy --force, which made release 1", ": root: token create ada --role admin --fleet notes",
 		"notes: ada: secret set KEY, which made release 2", "notes: ada (dashboard): rollout pause", "pr.notes: ada: preview create, which made release 1",
 	}
-	if history := describe(w.fleet("notes")).History; !slices.Equal(w.deeds, want) || history[0].By != "root" || history[1].By != "ada" {
+	if history := describe(caller{}, w.fleet("notes")).History; !slices.Equal(w.deeds, want) || history[0].By != "root" || history[1].By != "ada" {
 		t.Errorf("events:\n%s\nhistory: %+v", strings.Join(w.deeds, "\n"), history)
 	}
 }

@@ -39,7 +39,7 @@ func TestTheDashboardOffersTheProgramWhenOnlySecretsHaveChangedSince(t *testing.
 	_, err := send(w, Secrets, fleet.Edit{Set: map[string]string{"KEY": "fresh"}})(w.seen())
 	w.must(err)
 	w.complete("notes")
-	d := describe(w.fleet("notes"))
+	d := describe(caller{}, w.fleet("notes"))
 	if want := []string{"The program stays.", "Settings that go back: MODE.", "Secrets that stay as they are now: KEY."}; d.RollbackTarget != 1 || !slices.Equal(d.RollbackChanges, want) {
 		t.Errorf("it offers release %d: %q", d.RollbackTarget, d.RollbackChanges)
 	}

@@ -63,6 +63,9 @@ func (r *backupRestore) run(ctx context.Context, s session, name, source string)
 	if objection == "" && err == nil {
 		objection, err = timesObjection(ctx, s, name, layout, b)
 	}
+	if objection == "" {
+		objection = layout.Unended.Objection(len(b.Migrations)) // Its own fleet would have run the earlier ones too.
+	}
 	var hasEntries bool
 	if err == nil {
 		hasEntries, err = archive.HasWaitingEntries(ctx, b)

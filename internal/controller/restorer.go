@@ -73,7 +73,11 @@ func (f restoredFleet) Nodes() (nodes restorer.Nodes) {
 		for _, n := range o.Nodes {
 			if n.Addr != "" && !n.Gone() {
 				knowsMoves := n.Report != nil && n.Report.Protocol >= repairProtocol
-				nodes.Live = append(nodes.Live, restorer.Node{Holder: sweep.Holder{Node: n.Node, Ranges: n.Ranges}, Life: r.link(n).ctx, KnowsMoves: knowsMoves})
+				live := restorer.Node{Holder: sweep.Holder{Node: n.Node, Ranges: n.Ranges}, Life: r.link(n).ctx, KnowsMoves: knowsMoves}
+				if n.Report != nil {
+					live.Unended = n.Report.Migrations.Unended
+				}
+				nodes.Live = append(nodes.Live, live)
 			}
 		}
 	})

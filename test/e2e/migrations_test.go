@@ -92,6 +92,22 @@ func TestAMigrationMustSayWhereItEnds(t *testing.T) {
 	wantAnswer(t, c, get("/ada/notes"), http.StatusOK, "KEPT")
 }
 
+func TestANewFleetTakesNoDataThatLacksAMigrationWithoutAnEnd(t *testing.T) {
+	t.Parallel()
+	const update = "UPDATE notes SET text = upper(text);\n"
+	c, dir := testcluster.Start(t, rig.Options{Hosts: 1}), t.TempDir()
+	for name, program := range map[string]string{fleet: notesWith(t, ""), "other": notesWith(t, update)} {
+		c.Apply("name: " + name + "\nrollout: {watch: 0s}")
+		c.Run("deploy", name, program, "--wait")
+	}
+	wantAnswer(t, c, post("/ada/notes", "kept", nil), http.StatusCreated, "")
+	c.Run("cell", "export", fleet, "ada", dir+"/ada.db")
+	c.Run("backup", "create", fleet, dir+"/backups")
+
+	wantRefusal(t, c, "migration 2 drops", "cell", "import", "other", "ada", dir+"/ada.db", "--force")
+	wantRefusal(t, c, "migration 2 drops", "backup", "restore", "other", dir+"/backups")
+}
+
 // --force stands in for Sluice 0.4.0, which took the second migration without a word.
 func TestMigrationsThatSharedATemporaryTableAcrossReleasesAreSettledByTheNextProgram(t *testing.T) {
 	t.Parallel()

@@ -7,6 +7,7 @@ import (
 	"io"
 	"net/http"
 	"net/url"
+	"slices"
 	"strconv"
 	"time"
 
@@ -40,6 +41,8 @@ type Layout struct {
 	Fork       string           `json:"fork,omitempty"`
 	Created    time.Time        `json:"created,omitzero"`
 	Migrations migration.Ledger `json:"migrations"`
+	// Unended has those of the holders' migrations that do not say where they end.
+	Unended migration.Unended `json:"unended,omitempty"`
 	// Holders has each node's ranges. With Damaged, they cover every cell.
 	Holders map[string][]keyspace.Range `json:"holders"`
 	Damaged cellops.Damaged             `json:"damaged,omitempty"`
@@ -298,10 +301,25 @@ func (s *server) layout(ctx context.Context, r Ref) (Layout, error) {
 	f, err := s.Controller.Fleet(r.Fleet)
 	layout := Layout{ID: f.ID, Fork: f.Fork, Created: f.Created, Migrations: f.Progress.Migrations, Holders: byNode, Damaged: damaged, At: s.now(), FixedTimes: f.HasFixedTimes()}
 	layout.MayCopyRuns = s.mayCopyRuns(r.Fleet)
+	layout.Unended = s.unended(r.Fleet)
 	if f.Loading != nil {
 		layout.Loading = f.Loading.Backup
 	}
 	return layout, err
+}
+
+func (s *server) unended(name string) (all migration.Unended) {
+	restores, err := s.Controller.Restorer(name)
+	if err != nil { // The fleet or the lead has gone, so nothing can be restored.
+		return nil
+	}
+	for _, n := range restores.Fleet.Nodes().Live {
+		if len(n.Ranges) > 0 {
+			all = append(all, n.Unended...)
+		}
+	}
+	slices.Sort(all)
+	return slices.Compact(all)
 }
 
 func (s *server) restoreMark(ctx context.Context, r Ref) (fleet.RestoreMark, error) {

@@ -25,6 +25,7 @@ import (
 	"sluice.dev/sluice/internal/controller/timing"
 	"sluice.dev/sluice/internal/protocol/cellops"
 	"sluice.dev/sluice/internal/protocol/fleet"
+	"sluice.dev/sluice/internal/protocol/migration"
 )
 
 const recordKey = "restores"
@@ -64,6 +65,8 @@ type Node struct {
 	Life context.Context
 	// KnowsMoves says that it heeds the fences of moves between fleets.
 	KnowsMoves bool
+	// Unended is that of its program's migrations.
+	Unended migration.Unended
 }
 
 func (nodes Nodes) holders() (holders []sweep.Holder) {

@@ -8,15 +8,17 @@ import (
 	"testing"
 )
 
-// Each has a vector table v, or a plain one with the same columns. A trigger fills it from docs, and another looks into it.
+// A cell has a vector table v, or a plain one with the same columns.
 const (
 	vectorTable = `CREATE VIRTUAL TABLE v USING vec1(vector, tag)`
 	plainTable  = `CREATE TABLE v (vector, tag)`
 )
 
+// docsTables adds a second such table, u, and a trigger that writes to both.
 func docsTables(table string) string {
-	return table + `; CREATE TABLE docs (id INTEGER PRIMARY KEY, n); CREATE TABLE seeds AS SELECT ` + vectorOf("s.value") + ` AS vector FROM generate_series(1, 1024) AS s;
-		CREATE TRIGGER indexing AFTER INSERT ON docs BEGIN INSERT INTO v (rowid, vector, tag) VALUES (new.id + 1000000, ` + vectorOf("new.id") + `, 'doc'); END`
+	return table + ";" + strings.Replace(table, "TABLE v", "TABLE u", 1) + `; CREATE TABLE docs (id INTEGER PRIMARY KEY, n); CREATE TABLE seeds AS SELECT ` + vectorOf("s.value") + ` AS vector FROM generate_series(1, 1024) AS s;
+		CREATE TRIGGER indexing AFTER INSERT ON docs BEGIN INSERT INTO v (rowid, vector, tag) VALUES (new.id + 1000000, ` + vectorOf("new.id") + `, 'doc');
+			INSERT INTO u (rowid, vector) VALUES (new.id, zeroblob(16)); END`
 }
 
 // nearest is a search of every bucket. In a plain table it is a scan.
@@ -55,6 +57,7 @@ func drawStatement(random *rand.Rand, fresh int) (vectors, plain string) {
 		fmt.Sprintf(`UPDATE OR REPLACE v SET rowid = %d WHERE rowid = %d`, old, 1+n),
 		fmt.Sprintf(`DELETE FROM v WHERE rowid = %d`, []int{old, fresh - 10}[n%2]), fmt.Sprintf(`DELETE FROM v WHERE rowid %% 17 = %d`, n),
 		`SAVEPOINT s`, `SAVEPOINT s`, `ROLLBACK TO s`, `RELEASE s`, fmt.Sprintf(`CREATE TABLE made%d (v)`, fresh),
+		fmt.Sprintf(`INSERT INTO u (rowid, vector) VALUES (%d, zeroblob(16))`, fresh),
 		`ALTER TABLE v RENAME TO w; ALTER TABLE w RENAME TO v`,
 	}
 	statement := statements[random.IntN(len(statements))]
@@ -68,7 +71,7 @@ func TestNoStatementCanTellThatAVectorTableHoldsEntriesBack(t *testing.T) {
 		t.Run(indexing, func(t *testing.T) {
 			t.Parallel()
 			p, random := newVectorPool(t), rand.New(rand.NewPCG(uint64(seed), 3))
-			c, twin := cell{migrations: []string{docsTables(vectorTable) + ";" + rebuilding(indexing)}}, cell{migrations: []string{docsTables(plainTable)}}
+			c, twin := cell{migrations: []string{docsTables(vectorTable) + ";" + rebuilding(indexing), `INSERT INTO u (cmd, arg) VALUES ('rebuild', '{index: "flat"}')`}}, cell{migrations: []string{docsTables(plainTable)}}
 			fresh := 100
 			for range 25 {
 				var script, plain []string

@@ -9,6 +9,7 @@ The leader now shows such a token only what its own fleet's preview tokens have 
 **By `preview compare`: open.** The preview's node gives samples to a sealed process of the parent's program, and reads what that did. It cannot read the program's bytes, but a route that signs with a compiled key signs for it.
 Having the leader run both sides would not end that. The preview chooses the requests, the cells and its own program's answers, and is told whether they are the same. So it can test any guess at the parent's output, and one part of it at a time.
 Only ending that command for preview tokens would, and comparing from a pull request's job is what it is for. That was reasoned, and not built.
+`TestKN11APreviewTokenHasItsParentsProgramRunOnThePreviewsSamples` shows that the token gets that far.
 
 **Cookies: open.** A browser lets a script set a cookie for its whole registrable domain, and sends it to a sibling with only its name and value. A gateway sees neither the setting nor where a cookie came from.
 

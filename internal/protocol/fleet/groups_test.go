@@ -245,3 +245,13 @@ func TestAPauseThatVersion5StoredIsAnAdmins(t *testing.T) {
 		t.Errorf("%s is read as %+v: %v", data, present, err)
 	}
 }
+
+func TestARollbackLeavesAGroupWhoseProgramsBeginningHasLeftTheHistory(t *testing.T) {
+	f := Fleet{Releases: []Release{
+		{Number: 23, Digest: "old", RollbackTo: 21}, {Number: 25, Digest: "new", RollbackTo: 5}, {Number: 26, Digest: "bad"}, {Number: 27, Digest: "new", RollbackTo: 25},
+	}}
+	f.Progress = f.Progress.After(26, Completed{})
+	if !f.LeavesForLater(23) {
+		t.Error("the group would get a program that it may never have run")
+	}
+}

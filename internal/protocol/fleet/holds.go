@@ -114,14 +114,18 @@ func (p Progress) Keeps(release int) bool {
 // A rollback would take them forward with no rehearsal, and a catch-up that has passed its canary would take them with no watch.
 func (f Fleet) LeavesForLater(release int) bool {
 	newest, rollout := f.Newest(), f.Progress.Rollout
-	unrehearsed := newest.SkipsStops() && f.isOlderCode(release, newest.RollbackTo)
+	unrehearsed := newest.SkipsStops() && f.mayBeOlderCode(release, newest.RollbackTo)
 	unwatched := newest.EndsHold && rollout.Release == newest.Number && rollout.Passed > 0
 	return (unrehearsed || unwatched) && release < f.Progress.LastCompleted()
 }
 
-// isOlderCode reports whether one release's program first came before another's, or else its settings did.
-// Numbers cannot tell, since a rollback or a catch-up gives old code a new one.
-func (f Fleet) isOlderCode(release, than int) bool {
+// mayBeOlderCode reports whether one release's program may have come before another's, or else its settings. A higher number does
+// not rule that out, since a rollback or a catch-up gives old code a new one. Nor does the history, which forgets when code first came.
+func (f Fleet) mayBeOlderCode(release, than int) bool {
+	was, _ := f.Release(release)
+	if other, _ := f.Release(than); release < than && !was.sameCode(other) {
+		return true
+	}
 	first := func(number int, alike func(a, b Release) bool) int {
 		of, known := f.Release(number)
 		for _, r := range f.Releases {

@@ -38,7 +38,7 @@ func (f Fleet) takesBack(rollback Release, group string) bool {
 		r, _ := f.Release(k.Release)
 		return k.Release >= first && (!r.sameCode(rollback) || f.Verdict(r) != "")
 	}
-	goesForward := func(k Kept) bool { return f.isOlderCode(k.Release, rollback.RollbackTo) }
+	goesForward := func(k Kept) bool { return f.mayBeOlderCode(k.Release, rollback.RollbackTo) }
 	return slices.ContainsFunc(kept, undone) && !slices.ContainsFunc(kept, goesForward)
 }
 

@@ -13,3 +13,5 @@
 **What is left.** A preview that is asleep has no process, and the record does not say which version built a program. The leader is asked for 3 s at most, so an upgrade that begins with no leader is not checked.
 
 **Test.** `TestAnUpgradeDoesNotBeginWhileARetiredProgramHasCells`.
+
+A TypeScript app that was bundled with the package of 0.5.0 is not named either. Its node is the host's own command, so it shows as 0.6.0, and a leader of 0.6.0 does not pass on what its guests speak. A new host refuses that bundle when it next starts a node.

@@ -1,6 +1,6 @@
 # Bugs, by area
 
-Each of these files records one bug: who found it, how it showed, its cause, its fix and its test. [Known issues](../docs/known-issues.md) lists those that are still open,
+Each of these files records one bug: who found it, how it showed, its cause, its fix and its test. [Known issues](../README.md#known-issues) lists those that are still open,
 and [the journal's index](README.md) has the design decisions.
 
 - [Saving and moving cells](#saving-and-moving-cells)

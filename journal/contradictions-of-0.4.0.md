@@ -26,6 +26,6 @@ An answer of an older release can arrive late, since the network can delay it. I
 **Where the product promises less by design.** The gate waits for moved cells' working sets, not for data that no disk has room for. Relief of an overloaded node does not wait for restores, and growth does not wait for one node's.
 Those were not changed, since a wait would leave requests failing.
 
-**The others are bugs,** and each is in the changelog or in [the known issues](../docs/known-issues.md): a store's index that is corrupt twice (H11), stale reads (K2.1), a preview's way to its parent (K3.5, K3.6),
+**The others are bugs,** and each is in the changelog or in [the known issues](../README.md#known-issues): a store's index that is corrupt twice (H11), stale reads (K2.1), a preview's way to its parent (K3.5, K3.6),
 keyed requests that get 503 after 30 s (K5.10, twice), a refused entry that delays other cells' (SERVE9), FTS5 past the limit (K5.23), a late `OnClose` (K5.5), and a stopped task's neighbours (K4.9).
 So is the limit on header fields over HTTP/2 (N62).

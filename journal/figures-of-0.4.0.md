@@ -55,7 +55,7 @@ the upgrade from 0.3.0, `fleet query`, migrations and a restore. [The journal](f
 | build of 0.4.0 | seeding, s | the rollout |
 | --- | --- | --- |
 | one in which each step waited a second for a report | 302 | had moved **15%** of the cells after 156 s. With `step: 50` from then on, it ended after **207** s, and **209,555** of 43 million requests failed. No promise broke |
-| the later one above, on starved machines | 577 | had moved **no** cells after 169 s. One store process was overwhelmed, and [the fleet went down](../docs/known-issues.md) |
+| the later one above, on starved machines | 577 | had moved **no** cells after 169 s. One store process was overwhelmed, and [the fleet went down](../README.md#known-issues) |
 
 The cells were not read back.
 

@@ -27,7 +27,7 @@ With a load of about 250 on 32 cores, three tests of 5,803 failed. None was chan
 ## What each round of fixes cost
 
 Testers tried nearly every fix, and found regressions in those of memos (three rounds), the comparison (two), a canary's verdict, imports, keys and the leases of 0.2.0. Most were mended.
-Where one was not, the fix stayed only if the old bug was worse, and the new one is among [the known issues](../docs/known-issues.md). An import's wait for a node that is cut off is [recorded as a cost](bug-import-ahead-of-release-is-unchecked.md).
+Where one was not, the fix stayed only if the old bug was worse, and the new one is among [the known issues](../README.md#known-issues). An import's wait for a node that is cut off is [recorded as a cost](bug-import-ahead-of-release-is-unchecked.md).
 The last testers still found new bugs, so more remain.
 
 ## Two new tests that failed by chance

@@ -46,4 +46,4 @@ An independent reviewer (a model) listed 61 sentences of the manual at fa2ef7c t
 
 ## Limits that another design could remove
 
-These are in [the known issues](../docs/known-issues.md): W7 (as J5), W2 (among its limits), W25, W26, W36, W39, W41, W43, W54 and W55. Each needs a feature or a redesign, and none was attempted unless a bug's file says so.
+These are in [the known issues](../README.md#known-issues): W7 (as J5), W2 (among its limits), W25, W26, W36, W39, W41, W43, W54 and W55. Each needs a feature or a redesign, and none was attempted unless a bug's file says so.

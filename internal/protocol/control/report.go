@@ -25,8 +25,6 @@ type Report struct {
 	Storage  Storage       `json:"storage"`
 	Traffic  Traffic       `json:"traffic"`
 	Usage    Usage         `json:"usage"`
-	// OldGuests says that the app's library is of 0.5.0. Only a node of 0.6.0 sets it.
-	OldGuests bool `json:"oldGuests,omitempty"`
 	// Build is the version of Sluice that the program was built with.
 	Build string `json:"build,omitempty"`
 	// Evidence is there if the order asked for it.

@@ -32,7 +32,7 @@ func (f *scopeFlags) add(cmd *cobra.Command) {
 	f.past.add(cmd)
 	flags := cmd.Flags()
 	flags.Var(&f.through, "through-release", "also undo the writes of later releases, up to this `release`")
-	flags.BoolVar(&f.includeUnknown, "include-unknown", false, "also take a cell whose commits under the release do not say who made them, or whose runs only did steps under it")
+	flags.BoolVar(&f.includeUnknown, "include-unknown", false, "also take a cell whose commits under the release do not say who made them or what they changed, or whose runs only did steps under it")
 	flags.BoolVar(&f.includeMigrated, "include-migrated", false, "also take a cell whose schema the release only added to")
 	flags.BoolVar(&f.again, "again", false, "take cells even if the same restore has run before, and with --at undo what was written after it")
 	flags.BoolVar(&f.dryRun, "dry-run", false, "only say what would happen")
@@ -349,6 +349,7 @@ func describePlan(p admin.RestorePlan) string {
 	add(p.AlreadyUndone > 0, "It leaves alone %s that an earlier restore has taken back.", cells(p.AlreadyUndone))
 	add(p.Spared > 0 && p.Undo == 0, "It leaves alone %s that had only other writes.", cells(p.Spared))
 	add(p.KeepMigration > 0, "It leaves in %s what a migration of %s may have done there. That ran %s.", cells(p.KeepMigration), p.Scope.Releases(), restore.CureKeptMigration)
+	add(p.Unsure > 0, "It leaves in %s what %s may have changed there, and --list marks those `unsure`; %s.", cells(p.Unsure), p.Scope.Releases(), restore.CureUnsure)
 	add(p.Unreadable > 0, "It cannot read the past of %s.", cells(p.Unreadable))
 	if p.BrokenLetters != nil {
 		add(*p.BrokenLetters > 0, "It breaks %s, of which only the sending or only the arrival is undone; --list names them.", lettersCount(*p.BrokenLetters))

@@ -52,7 +52,7 @@ func (p *Plan) Add(found cellops.Found, q fleet.RestoreRequest, earlier fleet.Pr
 		}
 		skipped := q.SkipLaterWrites && f.LosesLater
 		if run := earlier.RunAmong(f.Restores); f.Verdict == cellops.Take && (run != 0 || earlier.Finished) {
-			f.Decision = cellops.Decision{Verdict: cellops.AlreadyUndone, UndoneBy: run, KeepsMigration: f.KeepsMigration}
+			f.Decision = cellops.Decision{Verdict: cellops.AlreadyUndone, UndoneBy: run, KeepsMigration: f.KeepsMigration, Unsure: f.Unsure}
 			if !skipped && !earlier.AreMeant() {
 				p.Contested = max(p.Contested, run)
 			}
@@ -109,6 +109,9 @@ func (p Plan) Reach() cellops.Reach {
 		if e.KeepsMigration {
 			r.KeepMigration++
 		}
+		if e.Unsure {
+			r.Unsure++
+		}
 		switch {
 		case e.Take:
 			r.Cells++
@@ -142,6 +145,9 @@ func (p Plan) Reach() cellops.Reach {
 // CureKeptMigration ends a sentence about cells that have cellops.Decision.KeepsMigration.
 const CureKeptMigration = "with a write, which --include-unknown undoes too unless it made the cell, or in an import, whose file must be imported again"
 
+// CureUnsure ends a sentence about cells that have cellops.Decision.Unsure.
+const CureUnsure = "--include-unknown undoes that, unless a repair has brought it from a backup"
+
 // WhyLeft says why the plan of a single cell does not take it.
 func (p Plan) WhyLeft(s cellops.Scope) string {
 	var e Entry
@@ -153,6 +159,8 @@ func (p Plan) WhyLeft(s cellops.Scope) string {
 		return "there is no such cell, and there was none then"
 	case e.KeepsMigration:
 		return "it ran a migration of " + s.Releases() + ", to unknown effect, " + CureKeptMigration
+	case e.Unsure:
+		return "it cannot be told whether " + s.Releases() + " changed its data; " + CureUnsure
 	case e.Verdict == cellops.MigratedOnly:
 		return s.Releases() + " only added to its schema, which --include-migrated undoes"
 	case e.Verdict == cellops.StepsOnly:
@@ -188,6 +196,7 @@ const (
 	OriginUnknown    Mark = "origin-unknown"
 	Revives          Mark = "revives"
 	KeepsMigration   Mark = "keeps-migration"
+	Unsure           Mark = "unsure"
 )
 
 var verdictMarks = map[cellops.Verdict]Mark{
@@ -270,6 +279,9 @@ func (e Entry) row(gotMail bool) Row {
 	}
 	if e.KeepsMigration {
 		row.Marks = append(row.Marks, KeepsMigration)
+	}
+	if e.Unsure {
+		row.Marks = append(row.Marks, Unsure)
 	}
 	if gotMail {
 		row.Marks = append(row.Marks, GotUndoneMail)

@@ -160,8 +160,12 @@ func (r *historian) pastOf(ctx context.Context, cell string, at cellops.Point, u
 			return err
 		}
 		exact, steps := at, story.Steps(at)
-		if count := d.overtaken(steps, at); count > 0 {
+		count := d.overtaken(steps, at)
+		if count > 0 {
 			exact = cellops.Point{Position: steps[count-1].After()}
+		}
+		if err := steps[count:].CheckGap(at); err != nil {
+			return err
 		}
 		past, err := story.At(exact)
 		if err != nil {

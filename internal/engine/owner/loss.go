@@ -118,6 +118,9 @@ func (r *repairer) assessWreck(h *holding, found []finding, wreck pack.Wreck, a 
 	if keepsHistory {
 		a.loss.Merged = a.of.Value.History.Newest.At
 	}
+	if a.loss.LostSince = anyTime; keepsHistory && !mayBeSalvaged(a.of.Value) {
+		a.loss.LostSince = max(damage.LettersSince(a.loss.Merged), anyTime)
+	}
 	names := pack.Cells(wreck.Layers, h.span)
 	slices.Sort(names)
 	for _, name := range names {
@@ -130,10 +133,19 @@ func (r *repairer) assessWreck(h *holding, found []finding, wreck pack.Wreck, a 
 	return nil
 }
 
+// anyTime is the LostSince of a range that does not know when its loss began.
+const anyTime = 1
+
+// mayBeSalvaged reports whether a lease's last merge may be that of an earlier attempt at its repair, and so later than what it has lost.
+func mayBeSalvaged(l lease.Lease) bool {
+	gap := slices.IndexFunc(l.Packs, lease.Pack.IsGap)
+	return gap == 0 || gap > 0 && !l.Packs[gap-1].Fresh
+}
+
 // assessLoaded is for a range that knows its cells. If it has been salvaged, they may all have lost writes.
 func (r *repairer) assessLoaded(h *holding, found []finding, wreck pack.Wreck, a *assessment) {
 	if a.loss.Whole = h.salvaged.Load(); a.loss.Whole {
-		a.loss.Merged = a.of.Value.History.Newest.At
+		a.loss.Merged, a.loss.LostSince = a.of.Value.History.Newest.At, anyTime
 	}
 	harmed, pasts := map[string]bool{}, map[string]bool{}
 	h.mu.Lock()

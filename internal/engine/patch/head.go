@@ -42,7 +42,7 @@ func (d Delta) AppendHead(b []byte) []byte {
 	b = codec.AppendField(b, fieldImpact, t.Impact)
 	b = codec.AppendFlag(b, fieldMovedMail, t.MovedMail)
 	b = codec.AppendField(b, fieldRestore, t.Restore)
-	b = codec.AppendField(b, fieldUndoes, t.Undoes)
+	b = codec.AppendField(b, fieldUndoes, t.detail())
 	b = codec.AppendField(b, fieldBackupAge, t.BackupAge)
 	b = codec.AppendField(b, fieldBackupCommit, t.BackupCommit)
 	b = codec.AppendBytesField(b, fieldOtherTails, string(t.OtherTails))
@@ -67,6 +67,7 @@ func ReadHead(r *codec.Reader, format int) (d Delta) {
 
 func (d *Delta) readFields(r *codec.Reader) {
 	var t tagged
+	var detail uint64
 	for field := r.Field(); field != 0; field = r.Field() {
 		switch field {
 		case fieldWake:
@@ -86,7 +87,7 @@ func (d *Delta) readFields(r *codec.Reader) {
 		case fieldRestore:
 			t.Restore = int(r.Int())
 		case fieldUndoes:
-			t.Undoes = r.Uint()
+			detail = r.Uint()
 		case fieldBackupAge:
 			t.BackupAge = r.Int()
 		case fieldBackupCommit:
@@ -103,5 +104,30 @@ func (d *Delta) readFields(r *codec.Reader) {
 			r.Require(false)
 		}
 	}
+	t.setDetail(detail)
 	d.Tag = t.tag()
+}
+
+// detail is what fieldUndoes holds, which depends on the maker. A program of 0.6.0 refuses a field that it does not know.
+// It keeps this one whoever made the commit, and uses it only for a restore.
+func (t tagged) detail() uint64 {
+	switch {
+	case t.Cancels:
+		return 1
+	case t.Repairs:
+		return 1 + uint64(t.LostSince)
+	}
+	return t.Undoes
+}
+
+func (t *tagged) setDetail(detail uint64) {
+	switch {
+	case detail == 0:
+	case t.Maker == cellops.ByApp:
+		t.Cancels = true
+	case t.Maker == cellops.ByOperator:
+		t.Repairs, t.LostSince = true, int64(detail-1)
+	default:
+		t.Undoes = detail
+	}
 }

@@ -20,14 +20,25 @@ func anyOrigin(t *rapid.T) cellops.Origin {
 		}
 		return tails
 	})
-	return cellops.Origin{
+	o := cellops.Origin{
 		Maker:     cellops.Maker(rapid.IntRange(0, int(cellops.ByRestore)).Draw(t, "maker")),
 		Impact:    cellops.Impact(rapid.IntRange(0, int(cellops.Replaced)).Draw(t, "impact")),
 		MovedMail: rapid.Bool().Draw(t, "mail"),
-		Restore:   rapid.IntRange(0, cellops.MaxRestoreID).Draw(t, "restore"), Undoes: rapid.Uint64().Draw(t, "undoes"),
+		Restore:   rapid.IntRange(0, cellops.MaxRestoreID).Draw(t, "restore"),
 		BackupAge: rapid.Int64Range(0, cellops.MaxBackupAge).Draw(t, "age"), BackupCommit: rapid.Uint64().Draw(t, "copied"),
 		OtherTails: tails.Draw(t, "tails"), ChangingHeads: tails.Draw(t, "heads"),
 	}
+	switch o.Maker {
+	case cellops.ByApp:
+		o.Cancels = rapid.Bool().Draw(t, "cancels")
+	case cellops.ByOperator:
+		if o.Repairs = rapid.Bool().Draw(t, "repairs"); o.Repairs {
+			o.LostSince = rapid.Int64Min(0).Draw(t, "lost")
+		}
+	default:
+		o.Undoes = rapid.Uint64().Draw(t, "undoes")
+	}
+	return o
 }
 
 func readWhole(t interface{ Fatal(...any) }, head []byte, format int) Delta {

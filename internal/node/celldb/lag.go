@@ -26,11 +26,18 @@ var timeFunctions = map[string]struct {
 // SetLag sets SQLite's clock back by so much, in the sessions that are opened from now on. While it lags, that clock stands still in each session.
 func (p *Pool) SetLag(by time.Duration) { p.lag.Store(int64(by)) }
 
+// StopClockAt has SQLite's clock read a time for the rest of the session.
+func (s *Session) StopClockAt(now time.Time) error {
+	return s.use(func(c *conn) error { return c.setClock(now) })
+}
+
 // setClock leaves the connection unfit for any other cell.
 func (c *conn) setClock(now time.Time) (err error) {
 	c.policy.tainted = true
-	if c.timeWorker, err = sqlite3.Open(":memory:"); err != nil {
-		return err
+	if c.timeWorker == nil {
+		if c.timeWorker, err = sqlite3.Open(":memory:"); err != nil {
+			return err
+		}
 	}
 	spelled := now.UTC().Format("2006-01-02 15:04:05.000Z")
 	for name, f := range timeFunctions {

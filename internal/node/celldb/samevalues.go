@@ -21,47 +21,78 @@ type Upkeep struct {
 	Rows map[string]string
 }
 
-// SameValues reports whether a later state of a cell has the values of an earlier one, wherever their bytes lie: the same schema, the same rows,
-// and the same words in each full-text index. It passes over statistics, and upkeep. Neither session may be committed.
-func SameValues(earlier, later *Session, may cellops.Additions, upkeep Upkeep) (same bool, _ error) {
+// CompareValues says whether a later state of a cell has the values of an earlier one, wherever their bytes lie: the same schema, the same rows,
+// and the same words in each full-text index. It passes over statistics, upkeep and some columns. Neither session may be committed.
+func CompareValues(earlier, later *Session, may cellops.Additions, upkeep Upkeep, except []Column) (difference cellops.Difference, _ error) {
 	err := earlier.use(func(before *conn) error {
 		return later.use(func(after *conn) (err error) {
-			same, err = sameValues(before, after, may, upkeep)
+			difference, err = compareValues(before, after, may, upkeep, except)
 			return err
 		})
 	})
-	return same && err == nil, err
+	if err != nil {
+		return cellops.Different, err
+	}
+	return difference, nil
 }
 
-func sameValues(before, after *conn, may cellops.Additions, upkeep Upkeep) (bool, error) {
+func compareValues(before, after *conn, may cellops.Additions, upkeep Upkeep, except []Column) (cellops.Difference, error) {
 	had, hadErr := before.valueSets(upkeep)
 	has, hasErr := after.valueSets(upkeep)
 	if err := cmp.Or(hadErr, hasErr); err != nil {
-		return false, err
+		return cellops.Different, err
+	}
+	for _, column := range except {
+		delete(had[column.table].columns, column.quoted)
+		delete(has[column.table].columns, column.quoted)
 	}
 	if may == cellops.NoAdditions {
 		const schema = `SELECT type, name, sql FROM sqlite_schema WHERE tbl_name NOT GLOB '` + reservedPrefix + `*' AND name NOT GLOB 'sqlite_stat*' ORDER BY name`
 		if same, err := sameRows(before, after, schema); !same {
-			return false, err
+			return cellops.Different, err
 		}
 	}
+	difference, err := compareCounters(before, after, may)
 	for _, name := range slices.Sorted(maps.Keys(had)) {
-		if !has[name].hasColumnsOf(had[name]) {
-			return false, nil
+		if difference == cellops.Different {
+			return difference, err
 		}
-		if same, err := sameRows(before, after, had[name].query()); !same {
-			return false, err
-		}
+		var ofSet cellops.Difference
+		ofSet, err = compareSets(before, after, had[name], has[name])
+		difference = max(difference, ofSet)
 	}
 	for name, set := range has {
-		if may == cellops.FilledAdditions && !isReserved(name) {
+		if difference == cellops.Different || may == cellops.FilledAdditions && !isReserved(name) {
 			continue
 		}
 		if filled, err := after.hasFilled(set, had[name]); filled || err != nil {
-			return false, err
+			return cellops.Different, err
 		}
 	}
-	return true, nil
+	return difference, err
+}
+
+// compareSets is Unsure of the same rows under other hidden rowids, or in another order.
+func compareSets(before, after *conn, had, has valueSet) (cellops.Difference, error) {
+	if has.columns == nil || !has.hasColumnsOf(had) {
+		return cellops.Different, nil
+	}
+	if len(had.columns) == 0 {
+		return cellops.Same, nil
+	}
+	if had.hidesRowID == has.hidesRowID {
+		if same, err := sameRows(before, after, had.query(had.hidesRowID)); same {
+			return cellops.Same, nil
+		} else if err != nil || !had.hidesRowID {
+			return cellops.Different, err
+		}
+	}
+	was, wasErr := before.digestOfRows(had.query(false))
+	is, isErr := after.digestOfRows(had.query(false))
+	if err := cmp.Or(wasErr, isErr); err != nil || was != is {
+		return cellops.Different, err
+	}
+	return cellops.Unsure, nil
 }
 
 // valueSet says how to read the values of one table or index in an order that does not depend on its bytes.
@@ -73,10 +104,16 @@ type valueSet struct {
 	isSettings bool
 	// isShadow says that a virtual table keeps it.
 	isShadow bool
+	// hidesRowID says that it has a rowid which is none of its columns.
+	hidesRowID bool
 }
 
-func (v valueSet) query() string {
-	return `SELECT ` + strings.Join(slices.Sorted(maps.Keys(v.columns)), ", ") + ` FROM ` + v.from + ` ` + v.order
+func (v valueSet) query(withRowID bool) string {
+	columns := slices.Sorted(maps.Keys(v.columns))
+	if withRowID {
+		columns = append(columns, rowID)
+	}
+	return `SELECT ` + strings.Join(columns, ", ") + ` FROM ` + v.from + ` ` + v.order
 }
 
 func (v valueSet) hasColumnsOf(other valueSet) bool {
@@ -91,13 +128,14 @@ func (v valueSet) hasColumnsOf(other valueSet) bool {
 // valueSets returns all that the cell has, by the names of their tables.
 func (c *conn) valueSets(upkeep Upkeep) (map[string]valueSet, error) {
 	sets := map[string]valueSet{}
-	err := c.run(`SELECT t.name, t.wr, c.name, coalesce(c.dflt_value, 'NULL'), t.type = 'shadow' FROM pragma_table_list AS t, pragma_table_xinfo(t.name, 'main') AS c
-		WHERE t.schema = 'main' AND t.type IN ('table', 'shadow') AND t.name != 'sqlite_schema' AND t.name NOT GLOB 'sqlite_stat*'`, func(row *sqlite3.Stmt) bool {
+	err := c.run(`SELECT t.name, t.wr, c.name, coalesce(c.dflt_value, 'NULL'), t.type = 'shadow', `+hasHiddenRowID+`
+		FROM pragma_table_list AS t, pragma_table_xinfo(t.name, 'main') AS c
+		WHERE t.schema = 'main' AND t.type IN ('table', 'shadow') AND t.name NOT IN ('sqlite_schema', 'sqlite_sequence') AND t.name NOT GLOB 'sqlite_stat*'`, func(row *sqlite3.Stmt) bool {
 		name := row.ColumnText(0)
 		if _, seen := sets[name]; !seen {
-			sets[name] = valueSet{from: `main.` + sqlite3.QuoteIdentifier(name) + ` NOT INDEXED`, columns: map[string]string{}, isShadow: row.ColumnBool(4)}
+			sets[name] = valueSet{from: `main.` + sqlite3.QuoteIdentifier(name) + ` NOT INDEXED`, columns: map[string]string{}, isShadow: row.ColumnBool(4), hidesRowID: row.ColumnBool(5)}
 		}
-		if !row.ColumnBool(1) {
+		if !row.ColumnBool(1) && sets[name].isShadow {
 			sets[name].columns[rowID] = ""
 		}
 		sets[name].columns[sqlite3.QuoteIdentifier(row.ColumnText(2))] = row.ColumnText(3)
@@ -111,7 +149,7 @@ func (c *conn) valueSets(upkeep Upkeep) (map[string]valueSet, error) {
 			sets[name] = valueSet{from: `(SELECT * FROM ` + set.from + ` WHERE NOT (` + condition + `))`, order: `ORDER BY 1`, columns: map[string]string{"*": ""}}
 		}
 	}
-	return sets, cmp.Or(err, c.readIndexesByWords(sets), c.readTreesByEntries(sets), c.readVectorsByRows(sets))
+	return sets, cmp.Or(err, c.showIndexedRowIDs(sets), c.readIndexesByWords(sets), c.readTreesByEntries(sets), c.readVectorsByRows(sets))
 }
 
 const rowID = `_rowid_`

@@ -44,6 +44,8 @@ type Call struct {
 	Overwrites bool
 	// ChangesData has the commit count as a change to the app's data, whatever the session wrote.
 	ChangesData bool
+	// Cancels is as in cellops.Origin.
+	Cancels bool
 	// BeginsLeg says that the release is about to call a run's function: see cellops.Origin.BeginsLeg.
 	BeginsLeg bool
 	// ByOperator says that such a change is an operator's, and not the app's.

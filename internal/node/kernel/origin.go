@@ -23,7 +23,7 @@ func (c *Call) commitOrigin() cellops.Origin {
 	case c.Overwrites:
 		o.Maker, o.Impact = author, cellops.Replaced
 	case did.Changed || c.ChangesData:
-		o.Maker, o.Impact = author, cellops.DataChanged
+		o.Maker, o.Impact, o.Cancels = author, cellops.DataChanged, c.Cancels && !c.ByOperator
 	case did.Migrations != cellops.NoImpact:
 		o.Maker, o.Impact, o.OtherTails, o.ChangingHeads = cellops.ByMigration, did.Migrations, did.OtherTails, did.ChangingHeads
 	case c.BeginsLeg:

@@ -111,6 +111,8 @@ type Content struct {
 	Waiting []feed.Entry
 	// Repairs says that the cell may have lost writes, and with them some of its records.
 	Repairs bool
+	// LostSince is as in cellops.Origin. Unrecorded, unless zero, says that the file has writes which the cell has no record of, up to that Unix second.
+	LostSince, Unrecorded int64
 	// Purges has the marks that the cell is to have, even if damage hides them.
 	Purges []string
 	// Fence is the one that the cell is to have. Travels says that this is a step of a move between fleets, which to the app is no restore or purge.
@@ -184,7 +186,9 @@ func (w *Writer) Apply(c *kernel.Call, o Content, present io.ReaderAt) (err erro
 	file, wake, deletes := o.File, o.Wake, o.File.Size() == 0
 	b, whole := w.inheritance(c, o, deletes)
 	if !whole {
-		b.Answers = append(b.Answers, fences(c)...)
+		b.Answers = append(b.Answers, fences(max(keysLast(c), keysLastAfter(c, o.Unrecorded)))...)
+	} else if o.Unrecorded != 0 {
+		b.Answers = append(b.Answers, fences(keysLastAfter(c, o.Unrecorded))...)
 	}
 	if o.BackupAge != 0 || o.Restore != 0 {
 		b.Mail = maildb.Correspondence{}
@@ -255,8 +259,10 @@ func (w *Writer) Apply(c *kernel.Call, o Content, present io.ReaderAt) (err erro
 	}
 	c.Replace(change)
 	c.Overwrites, c.ByOperator = true, !IsDeleting(c)
-	if o.BackupAge != 0 {
-		c.Origin = &cellops.Origin{Maker: cellops.ByOperator, Impact: cellops.Replaced, BackupAge: o.BackupAge, BackupCommit: o.BackupCommit}
+	if o.BackupAge != 0 || o.Repairs {
+		c.Origin = &cellops.Origin{
+			Maker: cellops.ByOperator, Impact: cellops.Replaced, BackupAge: o.BackupAge, BackupCommit: o.BackupCommit, Repairs: o.Repairs, LostSince: o.LostSince,
+		}
 	}
 	return err
 }

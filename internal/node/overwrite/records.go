@@ -83,15 +83,20 @@ func HasLostKeys(c *kernel.Call) bool {
 // keysLast returns how much longer any key that the cell has recorded can last.
 func keysLast(c *kernel.Call) time.Duration {
 	if stamped := c.View.Stamped(); stamped != 0 {
-		return reply.KeyLifetime - max(c.Calendar.Now().Sub(time.Unix(stamped, 0)), 0)
+		return keysLastAfter(c, stamped)
 	}
 	return reply.KeyLifetime
 }
 
-// fences stand for the records that a damaged cell has lost, for as long as any of those could have lasted.
-func fences(c *kernel.Call) []answerdb.Answer {
+// keysLastAfter returns how much longer a key can last that was recorded by some Unix second.
+func keysLastAfter(c *kernel.Call, second int64) time.Duration {
+	return reply.KeyLifetime - max(c.Calendar.Now().Sub(time.Unix(second, 0)), 0)
+}
+
+// fences stand for the records that a damaged cell has lost, for as long as any of those could have lasted. Its keys have so much time left.
+func fences(left time.Duration) []answerdb.Answer {
 	lost := []answerdb.Answer{{ID: reply.LostAttempts, Record: reply.Overwritten, Lifetime: link.IDLifetime + link.Extension + link.AgeSetback}}
-	if left := keysLast(c); left > 0 {
+	if left > 0 {
 		lost = append(lost, answerdb.Answer{ID: reply.LostKeys, Record: reply.Overwritten, Lifetime: left})
 	}
 	return lost

@@ -229,6 +229,11 @@ func (j *job) offer(ctx context.Context, p cellops.Parcel, next func() (cellops.
 		return err
 	}
 	j.fromBackup[p.Cell] = true
+	if left, _ := j.Left(p.Cell); j.loss.Whole && p.Commit == left.Info.Commit && p.Stamped == left.Stamped && p.Commit != 0 {
+		content.LostSince = damage.LettersSince(asOf) // The backup shows that the cell had lost nothing by then.
+	} else if j.loss.Whole { // A backup has no keys.
+		content.Unrecorded = cmp.Or(p.Stamped, j.kernel.Calendar.Now().Unix())
+	}
 	return j.overwrite(ctx, p.Cell, content, ageOf(p, asOf))
 }
 
@@ -268,6 +273,7 @@ func (j *job) overwrite(ctx context.Context, cell string, taken overwrite.Conten
 		if err != nil {
 			return err
 		}
+		content.LostSince = max(taken.LostSince, j.loss.LostSince)
 		// It is called in the cell's turn, so a cell that has been mended and written meanwhile is left alone.
 		objection := func(bool) error {
 			if !j.Awaits(cell) {

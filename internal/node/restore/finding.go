@@ -58,7 +58,10 @@ func (rs *Restorer) FindCell(ctx context.Context, cell string, q cellops.Questio
 }
 
 func (rs *Restorer) decide(ctx context.Context, c cellops.CellSteps, q cellops.Question) (cellops.Finding, error) {
-	steps, err := rs.withStates(ctx, c.Cell, c.Steps, q)
+	steps, err := c.Steps, c.Steps.CheckGap(q.Start())
+	if err == nil {
+		steps, err = rs.withStates(ctx, c.Cell, steps, q)
+	}
 	if errors.Is(err, cellops.ErrNoSuchPosition) { // The cell has been purged meanwhile, or its history has expired.
 		return cellops.Finding{}, fmt.Errorf("%w: a cell's history has changed during the survey", engine.ErrAgain)
 	}
@@ -86,7 +89,7 @@ func (rs *Restorer) PointShown(ctx context.Context, t cellops.Target) (cellops.P
 	if steps, err = rs.withStates(ctx, cell, steps, q); err != nil {
 		return asked, err
 	}
-	return undo.Shown(steps, q), nil
+	return undo.Shown(steps, q)
 }
 
 // withStates corrects the steps' origins by what only the cell's states show.

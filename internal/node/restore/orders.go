@@ -64,6 +64,8 @@ func (rs *Restorer) Mount(mux *http.ServeMux) {
 // lastingFailure says why a restore need not try again, if that is so. A damaged history's own words may name a cell.
 func lastingFailure(err error) string {
 	switch {
+	case errors.Is(err, cellops.ErrLostInRepair):
+		return "a repair has given up some of the history from before then"
 	case errors.Is(err, cellops.ErrOutsideHistory):
 		return "the history no longer reaches back that far"
 	case errors.Is(err, record.ErrDamaged):

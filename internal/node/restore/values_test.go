@@ -2,10 +2,12 @@ package restore_test
 
 import (
 	"net/http"
+	"strings"
 	"testing"
 	"time"
 
 	"sluice.dev/sluice"
+	"sluice.dev/sluice/internal/node/celldb/timerdb"
 	. "sluice.dev/sluice/internal/node/nodetest"
 	"sluice.dev/sluice/internal/protocol/cellops"
 )
@@ -77,32 +79,47 @@ func TestARollbacksCountComparesNoValues(t *testing.T) {
 }
 
 func TestWorkThatRunsBesideAnIdleWriteIsNoChange(t *testing.T) {
-	cancelling := asking("/cancel")
+	cancelling, cancellingUnsaid := asking("/cancel/idle"), asking("/unsaid/idle")
+	waiting := func(d time.Duration) func(*World, string) { return func(*World, string) { time.Sleep(d) } }
 	pausing := func(*World, string) { time.Sleep(15 * time.Second) }
 	app := indexer()
 	others := app.Handler
 	app.Handler = http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-		if r.URL.Path != "/cancel" {
+		c := From(r.Context())
+		switch verb, name, _ := strings.Cut(r.URL.Path[1:], "/"); verb {
+		case "cancel":
+			Check(sluice.CancelTimer(r.Context(), name))
+			Check(sluice.CancelTask(r.Context(), name))
+		case "unsaid": // As in a program of 0.6.0.
+			Check(c.DB.ForApp(func() error { return timerdb.Of(c.DB).Cancel(name) }))
+		case "hour":
+			Check(sluice.SetTimer(r.Context(), name, time.Now().Add(time.Hour), nil))
+		default:
 			others.ServeHTTP(w, r)
-			return
 		}
-		Check(sluice.CancelTimer(r.Context(), "idle"))
 	})
-	const left, taken = "untouched: old later", "take loses: old"
+	const left, named, taken = "untouched: old later", "doubted: old later", "take loses: old"
 	for _, e := range []episode{
-		{name: "a timer's own idle update", before: asking("/timer/touches"), want: left},
+		{name: "a timer's own idle update", before: asking("/timer/touches"), want: named},
 		{name: "a timer between idle updates", before: asking("/timer/idle"), during: oneByOne(touching, pausing, touching), want: left},
 		{name: "a failure between idle updates", before: asking("/timer/fails"), during: oneByOne(touching, pausing, touching), want: left},
 		{name: "a task's end between idle updates", before: asking("/start"), during: oneByOne(touching, pausing, pausing, touching), want: left},
 		{name: "a timer that writes", before: asking("/timer/writes"), during: oneByOne(touching, pausing, touching), want: taken},
 		{name: "a timer that is cancelled", before: asking("/timer/idle"), during: oneByOne(touching, cancelling, pausing, touching), want: taken},
+		{name: "a timer that is cancelled just in time", before: asking("/timer/idle"), during: oneByOne(waiting(8*time.Second), cancelling), want: taken},
+		{name: "a failing timer that is cancelled", before: oneByOne(asking("/now/fails"), pausing), during: asking("/cancel/fails"), want: taken},
+		{name: "a task that is cancelled", before: asking("/start"), during: asking("/cancel/task"), want: taken},
+		{name: "a timer that is set and cancelled", during: oneByOne(asking("/timer/idle"), cancelling), want: left},
+		{name: "an old program cancels a timer early", before: asking("/hour/idle"), during: cancellingUnsaid, want: taken},
+		{name: "an old program cancels a timer late", before: asking("/timer/idle"), during: cancellingUnsaid, want: named},
+		{name: "an old program cancels a failing timer", before: oneByOne(asking("/now/fails"), pausing), during: asking("/unsaid/fails"), want: named},
 		{name: "a timer that is set again", before: asking("/timer/idle"), during: oneByOne(touching, pausing, asking("/timer/idle")), want: taken},
 	} {
 		t.Run(e.name, func(t *testing.T) {
 			InWorld(t, app, func(_ *testing.T, w *World) {
 				play(w, []episode{e})
 				expectEpisodes(w, []episode{e}, takeBack(w, 1, OfReleaseTwo))
-			})
+			}, WithGrace)
 		})
 	}
 }
@@ -193,6 +210,65 @@ func TestARestorePassesOverNothingButWhatMigrationsAndIndexesDo(t *testing.T) {
 				q.EarlierMigrations = len(w.App.Migrations)
 				play(w, episodes, `CREATE TABLE more (x)`)
 				expectEpisodes(w, episodes, takeBack(w, 1, q))
+			})
+		})
+	}
+}
+
+func TestARestoreLeavesACellWhoseRowsAreOnlyNumberedAfresh(t *testing.T) {
+	const tables = `CREATE TABLE users (id INTEGER PRIMARY KEY AUTOINCREMENT, email UNIQUE); INSERT INTO users (email) VALUES ('a');
+		CREATE TABLE settings (key TEXT PRIMARY KEY, value); INSERT INTO settings VALUES ('gone', 0), ('a', 1), ('b', 2); DELETE FROM settings WHERE key = 'gone'`
+	const rebuild = `CREATE TABLE fresh (key TEXT PRIMARY KEY, value NOT NULL); INSERT INTO fresh SELECT * FROM settings; DROP TABLE settings; ALTER TABLE fresh RENAME TO settings`
+	const replace = `REPLACE INTO settings VALUES ('a', 1)`
+	for name, c := range map[string]struct {
+		migrations     []string
+		script, want   string
+		include, named bool
+	}{
+		"an upsert":               {script: `INSERT INTO users (email) VALUES ('a') ON CONFLICT DO UPDATE SET email = 'a'`, want: "untouched: old later"},
+		"a replace":               {script: replace, want: "doubted: old later", named: true},
+		"a replace, included":     {script: replace, want: "take loses: old", include: true},
+		"a rebuild":               {migrations: []string{rebuild}, script: `SELECT 1`, want: "migratedOnly: old later", named: true},
+		"a rebuild and then harm": {migrations: []string{rebuild}, script: `DELETE FROM settings`, want: "take loses: old"},
+	} {
+		t.Run(name, func(t *testing.T) {
+			app := diarist()
+			app.Migrations = append(app.Migrations, tables)
+			InWorld(t, app, func(t *testing.T, w *World) {
+				episodes, q := []episode{{name: "a", during: running(c.script), want: c.want}}, OfReleaseTwo
+				q.EarlierMigrations, q.IncludeUnknown = len(w.App.Migrations), c.include
+				play(w, episodes, c.migrations...)
+				found := takeBack(w, 1, q)
+				if expectEpisodes(w, episodes, found); found["a"].Unsure != c.named {
+					t.Errorf("the decision is %+v", found["a"])
+				}
+			})
+		})
+	}
+}
+
+func TestAnEarlierBackfillThatDoesNotRepeatCostsAnIdleCellNothing(t *testing.T) {
+	const idle, harms = `UPDATE log SET text = lower(text)`, `UPDATE log SET text = ''`
+	for _, c := range []struct {
+		value, migration string
+		want             cellops.Verdict
+	}{
+		{`unixepoch()`, idle, cellops.MigratedOnly}, {`CURRENT_TIMESTAMP`, idle, cellops.MigratedOnly}, {`hex(randomblob(16))`, idle, cellops.MigratedOnly},
+		{`unixepoch()`, harms, cellops.Take}, {`hex(randomblob(16))`, harms, cellops.Take},
+	} {
+		t.Run(c.value+" "+c.migration, func(t *testing.T) {
+			InWorld(t, indexer(), func(t *testing.T, w *World) {
+				jot(w, "a", "old")
+				w.App.Migrations = append(w.App.Migrations, `ALTER TABLE log ADD made; UPDATE log SET made = `+c.value)
+				w.RollOut()
+				q := cellops.Question{Point: cellops.Point{BeforeRelease: 3}, EarlierMigrations: len(w.App.Migrations)}
+				w.App.Migrations = append(w.App.Migrations, c.migration)
+				w.RollOut()
+				running(`SELECT 1`)(w, "a")
+				time.Sleep(time.Second)
+				if got := Must(w.Restorer.FindCell(t.Context(), "a", q)); got.Verdict != c.want || got.Unsure != (c.want != cellops.Take) {
+					t.Errorf("got %+v, want %v", got, c.want)
+				}
 			})
 		})
 	}

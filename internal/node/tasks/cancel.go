@@ -30,7 +30,7 @@ func Cancel(c *kernel.Call, name string) error {
 				continue
 			}
 			Recheck(c)
-			t.Result = taskdb.Cancelled()
+			t.Result, c.Cancels = taskdb.Cancelled(), true
 			if err := save(c, t); err != nil {
 				return err
 			}

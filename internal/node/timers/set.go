@@ -37,7 +37,10 @@ func Cancel(c *kernel.Call, name string) error {
 	if strings.HasPrefix(name, timerdb.Own) {
 		return errOwnName
 	}
-	return c.DB.ForApp(func() error { return timerdb.Of(c.DB).Cancel(name) })
+	before := c.DB.RowsChanged()
+	err := c.DB.ForApp(func() error { return timerdb.Of(c.DB).Cancel(name) })
+	c.Cancels = c.Cancels || c.DB.RowsChanged() != before
+	return err
 }
 
 // dueAt rounds a time up to Unix milliseconds, from 1 to the end of the year 9999. Beyond some point, UnixMilli would overflow.

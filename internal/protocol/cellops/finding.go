@@ -28,7 +28,7 @@ type Question struct {
 	IncludeMigrated bool `json:"includeMigrated,omitempty"`
 	// IncludeDeleted also brings back cells that their users or an operator have deleted since.
 	IncludeDeleted bool `json:"includeDeleted,omitempty"`
-	// IncludeUnknown also undoes a Withdrawn migration whose commit does not say what it did, and takes a cell that is StepsOnly.
+	// IncludeUnknown also undoes a Withdrawn migration whose commit does not say what it did, and takes a cell that is StepsOnly or Unsure.
 	IncludeUnknown bool `json:"includeUnknown,omitempty"`
 	// Unopened goes by what commits say of themselves, and compares no values. That may count a cell too many, so it is never for a restore.
 	Unopened bool `json:"unopened,omitempty"`
@@ -62,7 +62,7 @@ const (
 	Unattributed
 	// Unreadable means that the cell's history is damaged or has expired.
 	Unreadable
-	// Doubted means that nothing speaks for taking the cell but Decision.KeepsMigration.
+	// Doubted means that nothing speaks for taking the cell but Decision.KeepsMigration or Decision.Unsure.
 	Doubted
 	// StepsOnly means that the releases changed no data, but that a run's journal may have the results of their steps.
 	StepsOnly
@@ -94,6 +94,8 @@ type Decision struct {
 	OriginUnknown bool `json:"originUnknown,omitempty"`
 	// KeepsMigration says that a Withdrawn migration, whose effect is not known, stays in the cell. It ran in an import, or in one commit with a write.
 	KeepsMigration bool `json:"keepsMigration,omitempty"`
+	// Unsure says that the cell keeps a commit of the releases' which may or may not have changed what its app can see.
+	Unsure bool `json:"unsure,omitempty"`
 	// UndoneBy is the ID of the earlier restore, with AlreadyUndone.
 	UndoneBy int `json:"undoneBy,omitempty"`
 }

@@ -14,6 +14,8 @@ var (
 	ErrUnknownRelease = errors.New("no such release")
 	// ErrNoSuchPosition means that a cell's history does not have the exact state that a Point names.
 	ErrNoSuchPosition = fmt.Errorf("%w: the cell's history does not have that state", ErrOutsideHistory)
+	// ErrLostInRepair means that a Point lies between a cell's last whole state and its repair.
+	ErrLostInRepair = fmt.Errorf("%w: a repair has given up the writes that the cell may have had just before then", ErrOutsideHistory)
 )
 
 // clockSlack is how far a restore's stamps may be before its beginning. A node of protocol 4 goes by its host's clock.
@@ -84,6 +86,14 @@ func (p Point) Find(steps Steps) (count int, _ error) {
 		return 0, ErrNoSuchPosition
 	}
 	return count, nil
+}
+
+// CheckGap is given a cell's steps since a point. It fails with ErrLostInRepair if that is a time, and the history may lack commits from before it.
+func (steps Steps) CheckGap(since Point) error {
+	if len(steps) > 0 && steps[0].LostSince != 0 && !since.IsExact() && since.At.Unix() > steps[0].LostSince {
+		return ErrLostInRepair
+	}
+	return nil
 }
 
 // LastStart is for a cell whose stamps have gone back under version 0.3.0, so that a second may have begun more than once. It is given the

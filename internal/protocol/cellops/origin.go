@@ -18,6 +18,12 @@ type Origin struct {
 	Impact Impact `json:"impact"`
 	// MovedMail says that the commit sent a letter, had one, or noted a delivery.
 	MovedMail bool `json:"-"`
+	// Cancels says that the app's code has cancelled a timer or a task in the commit. A program of 0.6.0 does not say so.
+	Cancels bool `json:"-"`
+	// Repairs says that `fleet repair` has made the commit. LostSince is then set if the history may lack commits that the cell had
+	// just before this one. It is a Unix second that is no later than any of those.
+	Repairs   bool  `json:"-"`
+	LostSince int64 `json:"-"`
 	// BackupAge is set if an operator has made the cell as a backup has it, with what it had sent and had then.
 	// It counts the seconds since that backup began, from 1 to MaxBackupAge.
 	BackupAge int64 `json:"-"`
@@ -157,6 +163,8 @@ type Step struct {
 	SchemaBefore, Schema Schema
 	// Existed and Exists say whether the app would have found the cell before the step, and after it.
 	Existed, Exists bool
+	// Unsure is never stored. It says that a restore has cleared the step without knowing that it did no harm.
+	Unsure bool `json:"-"`
 }
 
 // Before names the cell as the step found it.

@@ -46,6 +46,8 @@ type Reach struct {
 	Unreadable      int `json:"unreadable"`
 	// KeepMigration counts the cells, taken or not, that have Decision.KeepsMigration.
 	KeepMigration int `json:"keepMigration,omitempty"`
+	// Unsure counts the cells, taken or not, that have Decision.Unsure.
+	Unsure int `json:"unsure,omitempty"`
 	// StepsOnly counts the cells that are left with that verdict.
 	StepsOnly int `json:"stepsOnly,omitempty"`
 }

@@ -40,6 +40,8 @@ type Loss struct {
 	// the second up to which a Whole range has lost nothing, if that is known. Only the holder needs them.
 	Deleted map[string]int64 `json:"-"`
 	Merged  int64            `json:"-"`
+	// LostSince is as in cellops.Origin, for every cell of a Whole range. Only the holder needs it too.
+	LostSince int64 `json:"-"`
 }
 
 // Find returns the place of a cell in Cells, or where it belongs.

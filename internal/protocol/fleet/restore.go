@@ -260,7 +260,7 @@ func (f Fleet) Undone(rollback Release) (first, last int) {
 }
 
 // RestoreScope checks what an operator has asked for. Unless Through is set, a restore to before a release undoes
-// its writes, and those of the later releases that the first rollback past it took the place of.
+// its writes, and those of the later releases that the first rollback past it took the place of. Either way it covers the catch-ups of the last.
 func (f Fleet) RestoreScope(asked cellops.Scope, now time.Time) (cellops.Scope, error) {
 	s := cellops.Scope{Point: cellops.Point{At: asked.At.Truncate(time.Second).UTC(), BeforeRelease: asked.BeforeRelease}, Through: asked.Through}
 	if err := f.CheckPoint(s.Point, now); err != nil {
@@ -269,21 +269,34 @@ func (f Fleet) RestoreScope(asked cellops.Scope, now time.Time) (cellops.Scope, 
 	switch {
 	case s.Through != 0 && (s.BeforeRelease == 0 || s.Through < s.BeforeRelease || s.Through > f.Newest().Number):
 		return s, invalid("--through-release needs --before-release, and a release from that one to the newest, which is %d", f.Newest().Number)
-	case s.Through != 0 || s.BeforeRelease == 0:
+	case s.BeforeRelease == 0:
+		return s, nil
+	case s.Through != 0:
+		s.Through = f.lastCatchUpOf(s.Through)
 		return s, nil
 	}
 	if _, kept := f.Release(s.BeforeRelease); !kept {
 		return s, invalid("%s no longer knows which releases were rolled back together with release %d: "+
 			"give a restore the last release to undo with --through-release, or use --at", f.Name, s.BeforeRelease)
 	}
-	s.Through = s.BeforeRelease
+	s.Through = f.lastCatchUpOf(s.BeforeRelease)
 	for _, r := range f.Releases {
 		if first, last := f.Undone(r); r.RollbackTo != 0 && first <= s.BeforeRelease && s.BeforeRelease <= last {
-			s.Through = last
+			s.Through = max(s.Through, last)
 			break
 		}
 	}
 	return s, nil
+}
+
+// lastCatchUpOf returns the last release that only repeats one, or that one itself. Sluice makes those unasked, and they reach every cell.
+func (f Fleet) lastCatchUpOf(release int) int {
+	for {
+		if next, _ := f.Release(release + 1); !next.EndsHold {
+			return release
+		}
+		release++
+	}
 }
 
 // RestoreFloor returns the release that every cell must be on before a fleet is restored, or zero if none has been asked to replace what did the harm.

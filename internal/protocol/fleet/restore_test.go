@@ -51,6 +51,19 @@ func TestWhichReleasesARestoreTakesIn(t *testing.T) {
 	}
 }
 
+func TestARestoreCoversTheCatchUpsOfItsReleases(t *testing.T) {
+	f := withReleases(0, 0, 0, 0, 0, 0, 0)
+	for _, number := range []int{3, 4, 6} {
+		f.Releases[number-1].Digest, f.Releases[number-1].EndsHold = f.Releases[number-2].Digest, true
+	}
+	for _, c := range []struct{ before, asked, through int }{{1, 0, 1}, {2, 0, 4}, {3, 0, 4}, {5, 0, 6}, {2, 2, 4}, {2, 5, 6}, {7, 0, 7}} {
+		s, err := f.RestoreScope(cellops.Scope{Point: before(c.before).Point, Through: c.asked}, restoreTime)
+		if err != nil || s.Through != c.through {
+			t.Errorf("%+v: got %+v, %v", c, s, err)
+		}
+	}
+}
+
 func TestARestoreDoesNotGuessWhatWentWithAReleaseThatIsNoLongerKept(t *testing.T) {
 	f := withReleases(0, 0, 0, 1, 0, 0)
 	f.Releases = f.Releases[4:]

@@ -16,7 +16,7 @@ import (
 
 // Decide answers a question for the cell that has these steps since q.Start().
 func Decide(steps cellops.Steps, q cellops.Question) cellops.Decision {
-	return treeOf(assumingWrites(steps)).decide(q)
+	return treeOf(assumingWrites(throughRepairs(steps, q))).decide(q)
 }
 
 // Find is Decide that also says which restores the cell would go back over. Only the controller knows what those were for.
@@ -56,7 +56,7 @@ func (t tree) decide(q cellops.Question) cellops.Decision {
 	case q.Undo != 0:
 		return t.undoRestore(q)
 	case q.BeforeRelease != 0:
-		return t.withDoubts(t.withLegs(t.undoReleases(q), q), q)
+		return t.withDoubts(t.withLegs(t.overUnsure(t.undoReleases(q), q), q), q)
 	}
 	t = t.throughIdleRestores()
 	d := t.undoSince(q)
@@ -66,10 +66,14 @@ func (t tree) decide(q cellops.Question) cellops.Decision {
 
 // Shown returns the point at which to read a cell as it was before a release. If the release harmed the cell, that is
 // where a restore goes back to. Otherwise it is before that release, or a later one, first changed the cell's data.
-func Shown(steps cellops.Steps, q cellops.Question) cellops.Point {
+// It fails with cellops.ErrLostInRepair if the history does not say when that was.
+func Shown(steps cellops.Steps, q cellops.Question) (cellops.Point, error) {
 	q.IncludeDeleted = true
-	if d := Decide(steps, q); d.Verdict == cellops.Take {
-		return cellops.Point{Position: d.To}
+	switch d := Decide(steps, q); {
+	case mayHaveLostHarm(steps, q, d):
+		return q.Point, cellops.ErrLostInRepair
+	case d.Verdict == cellops.Take:
+		return cellops.Point{Position: d.To}, nil
 	}
 	shown := q.Point
 	for _, s := range assumingWrites(steps) {
@@ -77,12 +81,12 @@ func Shown(steps cellops.Steps, q cellops.Question) cellops.Point {
 		switch {
 		case !changesData(s):
 		case isReleases(s):
-			return cellops.Point{Position: s.Before()}
+			return cellops.Point{Position: s.Before()}, nil
 		default:
 			shown = cellops.Point{Position: s.After()}
 		}
 	}
-	return shown
+	return shown, nil
 }
 
 // undoReleases goes back to before the first change that the releases made, of those that the cell still has.

@@ -11,6 +11,7 @@ import (
 	"pgregory.net/rapid"
 
 	"sluice.dev/sluice/internal/protocol/cellops"
+	"sluice.dev/sluice/internal/testkit"
 )
 
 // stepsOf reads a cell's story, one word for each step. Step i is made in second 100+i, and takes the cell from commit i to i+1.
@@ -240,7 +241,7 @@ func TestThePastThatIsShownIsWhatARestoreMakes(t *testing.T) {
 		"2upkeep 2added":              0,
 	} {
 		steps := stepsOf(story)
-		if got, err := Shown(steps, releaseTwo).Find(steps); got != want || err != nil {
+		if got, err := testkit.Must(Shown(steps, releaseTwo)).Find(steps); got != want || err != nil {
 			t.Errorf("%q is shown after %d steps (%v), want %d", story, got, err, want)
 		}
 	}

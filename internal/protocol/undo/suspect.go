@@ -26,7 +26,7 @@ func FirstSuspect(steps cellops.Steps, q cellops.Question) (_ Suspect, found boo
 	if q.BeforeRelease == 0 || q.Undo != 0 {
 		return Suspect{}, false
 	}
-	d := treeOf(assumingWrites(steps)).undoReleases(q)
+	d := treeOf(assumingWrites(throughRepairs(steps, q))).undoReleases(q)
 	if d.Verdict != cellops.Take {
 		return Suspect{}, false
 	}
@@ -81,15 +81,33 @@ func mayBeIdle(s cellops.Step, q cellops.Question) bool {
 	return isOwn && s.Impact == cellops.DataChanged && known && (knownBefore || !s.Existed) && !ranRepair
 }
 
-// Cleared returns the steps with the origins that the run's would have, had they gone by values.
-func (run Suspect) Cleared(steps cellops.Steps) cellops.Steps {
+// Cleared returns the steps with the origins that the run's would have, had they gone by values that are the Same, or Unsure.
+func (run Suspect) Cleared(steps cellops.Steps, difference cellops.Difference) cellops.Steps {
 	steps = slices.Clone(steps)
 	for i := run.first; i <= run.last; i++ {
 		s := &steps[i]
 		s.Origin = cellops.Origin{Maker: cellops.ByUpkeep, MovedMail: s.MovedMail}
+		s.Unsure = difference == cellops.Unsure
 		if s.Schema != s.SchemaBefore {
 			s.Maker, s.Impact = cellops.ByMigration, cellops.SchemaAdded
 		}
 	}
 	return steps
+}
+
+// overUnsure takes a cell that goes back anyway to before its Unsure steps too, as far as that costs it nobody else's write.
+func (t tree) overUnsure(d cellops.Decision, q cellops.Question) cellops.Decision {
+	if d.Verdict != cellops.Take {
+		return d
+	}
+	later := func(s cellops.Step) bool { return isOthersWrite(s, q) }
+	undone := t.first(t.lineage, func(s cellops.Step) bool { return s.Before() == d.To })
+	kept := t.lineage[:len(t.lineage)-len(t.after(undone-1))]
+	unsure := t.first(t.after(t.last(kept, later)), func(s cellops.Step) bool { return s.Unsure })
+	if unsure == none || unsure >= undone {
+		return d
+	}
+	further := t.goBack(cellops.Take, unsure, later)
+	further.OriginUnknown = d.OriginUnknown
+	return further
 }

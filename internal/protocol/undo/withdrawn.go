@@ -52,14 +52,15 @@ func isIncluded(s cellops.Step, q cellops.Question) bool {
 	return q.IncludeUnknown && isBefore(s, q) && hidesMigration(s, q) && s.Existed && !isImport(s)
 }
 
-// withDoubts adds to a decision whether it leaves such a step in the cell. To take the cell could lose its writes for nothing, or delete an imported one.
+// withDoubts adds to a decision whether it leaves such a step in the cell, or one that is Unsure. To take the cell could lose its writes for nothing, or delete an imported one.
 func (t tree) withDoubts(d cellops.Decision, q cellops.Question) cellops.Decision {
 	if kept, found := t.steps.Find(d.To); found && d.Verdict == cellops.Take {
 		t = treeOf(t.steps[:kept])
 	}
 	began := t.last(t.lineage, func(s cellops.Step) bool { return endsCell(s, q) })
 	d.KeepsMigration = t.first(t.after(began-1), func(s cellops.Step) bool { return hidesMigration(s, q) }) != none
-	if d.KeepsMigration && d.Verdict == cellops.Untouched {
+	d.Unsure = t.first(t.after(began), func(s cellops.Step) bool { return s.Unsure }) != none
+	if (d.KeepsMigration || d.Unsure) && d.Verdict == cellops.Untouched {
 		d.Verdict = cellops.Doubted
 	}
 	return d

@@ -13,8 +13,12 @@ import (
 func PendingOf(db *celldb.Session) (undo.Pending, error) {
 	pending := undo.Pending{}
 	return pending, timerdb.Of(db).EachOfAppOrIn(taskdb.Timers, func(t timerdb.Timer) {
-		if taskdb.Timers.Has(t.Name) { // Only Sluice changes or ends a task's record.
-			pending[t.Name] = undo.Work{Begun: true}
+		if taskdb.Timers.Has(t.Name) { // The app can only cancel a task. All else in its record is Sluice's.
+			task := undo.Work{Begun: true}
+			if result := taskdb.RecordOf(t).Result; result.IsCancelled() {
+				task.Payload = sha256.Sum256(result.Data)
+			}
+			pending[t.Name] = task
 		} else {
 			pending[t.Name] = undo.Work{Due: t.Due, Begun: t.Failures != 0, Payload: sha256.Sum256(t.Payload)}
 		}

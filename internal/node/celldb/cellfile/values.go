@@ -17,7 +17,10 @@ var upkeep = celldb.Upkeep{
 	Rows: map[string]string{"_sluice_timers": `name IN ('_sluice:', '_sluice:feed', '_sluice:mail', '_sluice:restored') OR ` + timerdb.OfAppOrIn(taskdb.Timers)},
 }
 
-// SameValues is celldb.SameValues for the data that the app can see, except its timers and tasks.
-func SameValues(earlier, later *celldb.Session, may cellops.Additions) (bool, error) {
-	return celldb.SameValues(earlier, later, may, upkeep)
+// CompareValues is celldb.CompareValues for the data that the app can see, except its timers and tasks.
+func CompareValues(earlier, later *celldb.Session, may cellops.Additions, except []celldb.Column) (cellops.Difference, error) {
+	return celldb.CompareValues(earlier, later, may, upkeep, except)
 }
+
+// DigestColumns is celldb.Session.DigestColumns for the same data.
+func DigestColumns(db *celldb.Session) (celldb.ColumnDigests, error) { return db.DigestColumns(upkeep) }

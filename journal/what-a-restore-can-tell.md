@@ -27,6 +27,8 @@ A timer that has run and one that was cancelled leave the same states. The old r
 | Mark each commit that has run a timer, or each that has not cancelled one | It splits steps, or adds bytes to every write. |
 | **Mark a commit that cancels, in the field that only a restore uses** | Chosen. 0.6.0 reads and keeps that field whoever made the commit. |
 
+**A wrong guess.** The mark was first the number 1, since 0.6.0 seemed to use the field only for a restore's commit. But its `--at` reads the field of the first commit that differs, whoever made it, and would have taken that for a restore and left the cell. So the marks are counts that no history reaches.
+
 A stored commit has no such mark. So the run is halved until the step that ended the work is found. Upkeep ran it. A step that `Cancels`, or is over a minute early, cancelled it. Any other is `Unsure`.
 That names a cell whose timer ran in the same second as an idle write that moved bytes, which used to pass in silence.
 
@@ -43,7 +45,7 @@ A cold cell runs two releases' migrations in one commit. The comparison runs the
 
 ## Cost
 
-No request waits for any of this. A commit that cancels has two more bytes, and does not share a step with one that does not. A harmed table with a hidden rowid is now read whole, where the first row that differed used to end it.
+No request waits for any of this. A commit that cancels has nine more bytes, and does not share a step with one that does not. A harmed table with a hidden rowid is now read whole, where the first row that differed used to end it.
 A harmed cold cell runs the earlier migrations up to four times. None of that was timed.
 
 ## What is left

@@ -108,25 +108,26 @@ func (d *Delta) readFields(r *codec.Reader) {
 	d.Tag = t.tag()
 }
 
-// detail is what fieldUndoes holds, which depends on the maker. A program of 0.6.0 refuses a field that it does not know.
-// It keeps this one whoever made the commit, and uses it only for a restore.
+// beyondHistory is more commits than any history has.
+const beyondHistory = 1 << 55
+
+// detail is what fieldUndoes holds, which depends on the maker. A program of 0.6.0 refuses a field that it does not know, and keeps this one.
+// It would take any commit whose count ends within the history for a restore's, so the other makers' details lie beyond.
 func (t tagged) detail() uint64 {
-	switch {
-	case t.Cancels:
-		return 1
-	case t.Repairs:
-		return 1 + uint64(t.LostSince)
+	if t.Cancels || t.Repairs {
+		return beyondHistory + uint64(t.LostSince)
 	}
 	return t.Undoes
 }
 
 func (t *tagged) setDetail(detail uint64) {
 	switch {
-	case detail == 0:
+	case detail < beyondHistory:
+		t.Undoes = detail
 	case t.Maker == cellops.ByApp:
 		t.Cancels = true
 	case t.Maker == cellops.ByOperator:
-		t.Repairs, t.LostSince = true, int64(detail-1)
+		t.Repairs, t.LostSince = true, int64(detail-beyondHistory)
 	default:
 		t.Undoes = detail
 	}

@@ -41,6 +41,17 @@ func anyOrigin(t *rapid.T) cellops.Origin {
 	return o
 }
 
+// That program has the same head, and reads the field as Undoes whoever has made the commit.
+func TestAProgramOfTheLastReleaseTakesNoMarkedCommitForARestore(t *testing.T) {
+	for _, o := range []cellops.Origin{{Cancels: true}, {Repairs: true}} {
+		o.Maker = cellops.ByUpkeep // It has no detail of its own, so it is read in the same way.
+		head := Delta{Cell: "a", To: 1, Tag: TagOf(o)}.AppendHead(nil)
+		if undoes := readWhole(t, head, 3).Tag.value().Undoes; undoes < 1<<50 {
+			t.Errorf("%+v seems to go back over %d commits", o, undoes)
+		}
+	}
+}
+
 func readWhole(t interface{ Fatal(...any) }, head []byte, format int) Delta {
 	r := codec.NewReader(head)
 	d := ReadHead(r, format)

@@ -168,8 +168,7 @@ A sender that gets a backup's state owes nothing, since its recipients go back n
 Then every test in virtual time passed, and on real processes the letter was still missing. The repair shed the sender's file as for a backup, which drops the letters of the last minute, and the tests had always waited for longer.
 With that mended, a recipient whose pack was lost together with its sender's had its three letters once and in order, on real processes.
 
-**What is left of K1.10.** Nothing saves the setbacks. If the command is interrupted, or begins again because a range has moved, between a recipient's repair and the end of its sender's, the letter is only named.
-To save them would not be enough: the sender's silence is in memory too, and would have to be a mark in its cell. `TestK1_10ARepairIsInterruptedBeforeADamagedSender` shows it.
+**What was left of K1.10.** Nothing saved the setbacks, so a command that was interrupted between a recipient's repair and the end of its sender's only named the letter. That has since been [fixed in part](bug-interrupted-repair-drops-letters.md).
 
 A second reader (a model) compared `TestARepairDeliversLostLettersAgainAndNamesExtraOnes` with the test that it replaced. It has the same faults and commands, and asks for the letter itself where the old one asked for its name.
 `TestTheLettersThatARepairHasCostAreNamed` still checks that a missing letter is named.

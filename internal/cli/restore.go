@@ -359,6 +359,7 @@ func describePlan(p admin.RestorePlan) string {
 	add(p.Contested != 0, "Some cells that restore %d has dealt with have changed since, so this needs --resume %[1]d to leave those, or --again to take them too.", p.Contested)
 	add(p.Waits, "It first waits for the rollout to reach every cell, and counts again then.")
 	add(p.Hold != "", "Nothing is restored while %s.", p.Hold)
+	add(p.SameProgram != 0, "The same program went on under other settings, up to release %d, and those writes stay; --through-release %[1]d undoes them too.", p.SameProgram)
 	add(p.Serving != 0, "Release %d still serves, and will go on writing: if it is bad, run `sluice rollback %s` first.", p.Serving, p.Fleet)
 	return strings.Join(lines, "\n")
 }

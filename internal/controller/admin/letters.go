@@ -5,6 +5,7 @@ import (
 	"io"
 
 	"sluice.dev/sluice/internal/controller/restore"
+	"sluice.dev/sluice/internal/protocol/damage"
 	"sluice.dev/sluice/internal/protocol/fleet"
 	"sluice.dev/sluice/internal/protocol/letters"
 )
@@ -61,9 +62,12 @@ type LostLetters struct {
 func (LostLetters) detail() string { return "queues lost letters" }
 
 func (s *server) queueLettersAgain(ctx context.Context, lost LostLetters) (None, error) {
-	_, restores, err := s.restorerOf(lost.Fleet, lost.Pin)
+	f, restores, err := s.restorerOf(lost.Fleet, lost.Pin)
 	if err == nil {
 		_, _, err = s.repairable(ctx, lost.Fleet)
+	}
+	if err == nil {
+		err = damage.SaveSetbacks(ctx, s.dataOf(f.ID), lost.Setbacks, s.now())
 	}
 	if err != nil {
 		return None{}, err

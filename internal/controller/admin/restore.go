@@ -113,6 +113,8 @@ type RestorePlan struct {
 	Joins   bool `json:"joins,omitempty"`
 	// Contested is the ID of an earlier restore whose cells have changed since. The restore is refused without Resume or Again, and the counts are those of Resume.
 	Contested int `json:"contested,omitempty"`
+	// SameProgram is the last of the releases that follow the scope's with its program, under other settings. Their writes stay.
+	SameProgram int `json:"sameProgram,omitempty"`
 	// Serving is the release that did the harm, if none has been asked to replace it. Waits says that one has, and is yet to reach every cell.
 	Serving int  `json:"serving,omitempty"`
 	Waits   bool `json:"waits,omitempty"`
@@ -340,6 +342,7 @@ func (s *server) planRestore(ctx context.Context, q RestoreQuery) (none plannedR
 	if q.WithLetters {
 		plan.BrokenLetters = new(restore.CountLetters(p.Letters))
 	}
+	plan.SameProgram = f.LastWithProgramOf(p.Request.Scope)
 	if through := p.Request.Scope.Through; through == f.Newest().Number {
 		plan.Serving = through
 	}

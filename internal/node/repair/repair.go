@@ -157,6 +157,8 @@ func (s *Server) Repair(ctx context.Context, span keyspace.Range, terms damage.T
 	if err != nil {
 		return damage.Loss{}, err
 	}
+	// A sender that has been overwritten no longer counts as damaged, so no later repair would queue its letters. This one must outlast its command.
+	ctx = engine.ForRepair(s.kernel.Context())
 	rest, resting := errgroup.WithContext(ctx)
 	rest.SetLimit(parallelCells)
 	for i, c := range j.loss.Cells {

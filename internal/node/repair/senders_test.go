@@ -177,19 +177,83 @@ func TestADamagedSenderRepeatsNoLetterFromBeforeItsRecipientsDeletion(t *testing
 	}
 }
 
-// A second repair knows nothing of what the first has cost.
-func TestK1_10ARepairIsInterruptedBeforeADamagedSender(t *testing.T) {
-	var log string
+// damagedPair has lost a letter's arrival, and its sender is damaged too.
+func damagedPair(w *World) pair {
+	p := newPair(w)
+	send(w, p.from, p.to, 1)
+	restartHalves(w, 0)
+	send(w, p.from, p.to, 2)
+	p.damageBoth(corruptBlocks(p.to), corruptBlocks(p.from))
+	return p
+}
+
+// saved does what the leader does with a range's terms.
+func saved(w *World, span keyspace.Range, terms damage.Terms) damage.Terms {
+	Check(damage.SaveSetbacks(w.T.Context(), w.FleetStore(), terms.Setbacks, time.Now()))
+	terms.Setbacks = Must(damage.WithSavedSetbacks(w.T.Context(), w.FleetStore(), span, terms.Setbacks, time.Now()))
+	return terms
+}
+
+func TestARepairThatIsRunAgainHasADamagedSenderDeliverItsLetters(t *testing.T) {
 	InWorld(t, Mailer(nil), func(t *testing.T, w *World) {
-		p := newPair(w)
-		send(w, p.from, p.to, 1)
+		p := damagedPair(w)
+		Check(repairWith(w, p.ranges[0], saved(w, p.ranges[0], p.queueAgain()[0])))
+		Check(damage.NoteRepaired(t.Context(), w.FleetStore(), p.ranges[0], time.Now()))
 		restartHalves(w, 0)
-		send(w, p.from, p.to, 2)
-		p.damageBoth(corruptBlocks(p.to), corruptBlocks(p.from))
-		Check(repairWith(w, p.ranges[0], p.queueAgain()[0]))
-		Check(repairWith(w, p.ranges[1], queueAgain(w, p.ranges[1])))
-		time.Sleep(time.Minute)
-		log = string(w.Expect(w.Script(p.to, `SELECT count(*) FROM log`), "200").Body)
+		wantDamaged(w, p.from)
+		again := queueAgain(w, p.ranges[1])
+		again.Setbacks = letters.Setbacks{{Range: p.ranges[1], Others: letters.Never}}
+		Check(repairWith(w, p.ranges[1], saved(w, p.ranges[1], again)))
+		Check(damage.NoteRepaired(t.Context(), w.FleetStore(), p.ranges[1], time.Now()))
+		w.ExpectLog(time.Minute, p.to, p.from+":1 "+p.from+":2")
+		if left := Must(damage.WithSavedSetbacks(t.Context(), w.FleetStore(), p.ranges[1], nil, time.Now())); len(left) > 0 {
+			t.Errorf("the finished repair has left %+v", left)
+		}
 	})
-	testkit.KnownIssue(t, log != "2.", "the number of letters that the cell has had is %s", log)
+}
+
+// interruptSendersRepair calls interrupt once the sender has been overwritten, and before it has queued its letter. It counts the letters that arrive.
+func interruptSendersRepair(t *testing.T, interrupt func(w *World, endCommand func()), then func(*testing.T, string)) {
+	var count string
+	InWorld(t, Mailer(nil), func(t *testing.T, w *World) {
+		ctx, endCommand := context.WithCancel(t.Context())
+		defer endCommand()
+		var armed atomic.Bool
+		w.Wrap = func(e engine.Engine) engine.Engine {
+			return beforeSteps{e, func() {
+				if armed.Swap(false) {
+					interrupt(w, endCommand)
+				}
+			}}
+		}
+		p := damagedPair(w)
+		terms := p.queueAgain()
+		Check(repairWith(w, p.ranges[0], terms[0]))
+		armed.Store(true)
+		_, _ = w.Repairs.Repair(ctx, p.ranges[1], terms[1], parcels(nil)) // The letters show its outcome.
+		time.Sleep(time.Minute)
+		if loss := Must(w.Loss(t.Context(), p.ranges[1])); len(loss.Objects) > 0 {
+			again := queueAgain(w, p.ranges[1])
+			again.Setbacks = terms[1].Setbacks
+			Check(repairWith(w, p.ranges[1], again))
+		}
+		time.Sleep(time.Minute)
+		count = string(w.Expect(w.Script(p.to, `SELECT count(*) FROM log`), "200").Body)
+	})
+	then(t, count)
+}
+
+func TestASendersRepairOutlastsItsCommand(t *testing.T) {
+	interruptSendersRepair(t, func(_ *World, endCommand func()) { endCommand() }, func(t *testing.T, count string) {
+		if count != "2." {
+			t.Errorf("the number of letters that the cell has had is %s", count)
+		}
+	})
+}
+
+// The second repair finds the sender whole, and does not know that it owes a letter.
+func TestK1_10ARangeMovesJustAfterADamagedSenderIsOverwritten(t *testing.T) {
+	interruptSendersRepair(t, func(w *World, _ func()) { restartHalves(w, 0) }, func(t *testing.T, count string) {
+		testkit.KnownIssue(t, count != "2.", "the number of letters that the cell has had is %s", count)
+	})
 }

@@ -299,6 +299,20 @@ func (f Fleet) lastCatchUpOf(release int) int {
 	}
 }
 
+// LastWithProgramOf returns the last of the releases that directly follow a scope's and keep the program which that has brought, or zero.
+// Only an operator knows whether their settings were the fix.
+func (f Fleet) LastWithProgramOf(s cellops.Scope) (last int) {
+	earlier, _ := f.Release(s.BeforeRelease - 1)
+	covered, known := f.Release(s.Through)
+	for number := s.Through + 1; known && covered.Digest != earlier.Digest; number++ {
+		if next, _ := f.Release(number); next.Digest != covered.Digest || next.RollbackTo != 0 {
+			break
+		}
+		last = number
+	}
+	return last
+}
+
 // RestoreFloor returns the release that every cell must be on before a fleet is restored, or zero if none has been asked to replace what did the harm.
 func (f Fleet) RestoreFloor(s cellops.Scope) int {
 	switch newest := f.Newest(); {

@@ -64,6 +64,16 @@ func TestARestoreCoversTheCatchUpsOfItsReleases(t *testing.T) {
 	}
 }
 
+func TestARestoreNamesTheLaterReleasesOfTheSameProgram(t *testing.T) {
+	f := withReleases(0, 0, 0, 0, 0)
+	f.Releases[2].Digest, f.Releases[3].Digest = f.Releases[1].Digest, f.Releases[1].Digest
+	for release, want := range map[int]int{1: 0, 2: 4, 3: 0, 5: 0} {
+		if s, err := f.RestoreScope(before(release), restoreTime); err != nil || f.LastWithProgramOf(s) != want {
+			t.Errorf("before release %d: got %d, %v, want %d", release, f.LastWithProgramOf(s), err, want)
+		}
+	}
+}
+
 func TestARestoreDoesNotGuessWhatWentWithAReleaseThatIsNoLongerKept(t *testing.T) {
 	f := withReleases(0, 0, 0, 1, 0, 0)
 	f.Releases = f.Releases[4:]

@@ -53,17 +53,34 @@ func (s *Setback) Set(cell cellops.CellID, since int64) {
 	}
 }
 
-// Setbacks are those of different ranges.
+// Setbacks are those of some ranges. A range that is repaired in several runs has one for each.
 type Setbacks []Setback
 
-// Since returns the second for any cell.
+// Since returns the earliest second for any cell, unless one of them lists it as owed nothing, as for a purge.
 func (all Setbacks) Since(cell cellops.CellID) int64 {
+	since := Never
 	for _, s := range all {
-		if s.Range.Contains(cell.Hash) {
-			return s.Since(cell)
+		if at, listed := s.find(cell); listed && s.Cells[at].Since == Never {
+			return Never
+		} else if s.Range.Contains(cell.Hash) {
+			since = min(since, s.Since(cell))
 		}
 	}
-	return Never
+	return since
+}
+
+// With adds those of some others that it lacks.
+func (all Setbacks) With(others Setbacks) Setbacks {
+	all = slices.Clip(all)
+	for _, other := range others {
+		same := func(s Setback) bool {
+			return s.Range == other.Range && s.Others == other.Others && slices.Equal(s.Cells, other.Cells)
+		}
+		if !slices.ContainsFunc(all, same) {
+			all = append(all, other)
+		}
+	}
+	return all
 }
 
 // AgainOrder is for the holder of every range.

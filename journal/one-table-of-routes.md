@@ -22,7 +22,7 @@ The table is that of the last release to reach every cell, or of a rollback that
 - **First routes.** A gateway that has never heard of routes has no reason to renew anything, and would send `/rooms/a` to the cell `rooms`. First routes come into force only once a later release has every cell.
   So the gateway knows the fleet's newest release, and needs a lease for any node of a later one. A rollback to routes is covered, because any routes in the history make a fleet leased.
 - **Two gateways in the same 3 s.** One could write to the new cell and the other then read the old. So a path that has changed its cell waits until 3.15 s after its gateway learned of the change.
-  No clock is compared with another, so a gateway that starts later waits once too, while the former table is in the history.
+  No clock is compared with another, so a gateway that starts later is [told by the leader](bug-new-gateway-waits-for-an-old-move.md) how long ago that was.
 - **A request that waits.** A slow upload or a held request chose its cell minutes ago. The courier confirms the path before each attempt, and sockets and streams are closed when their path moves.
 
 `TestAllGatewaysLeadAPathToOneCell` fails without the lease, without the check of the release, and without the wait. Each was taken out in turn.
@@ -51,4 +51,4 @@ Gateways of 0.5.0 have [an entry of their own](bug-old-gateway-ignores-routes.md
 ## What is left
 
 A socket is closed when its gateway learns of the change, and keeps the lease renewed for that. It outlasts a store that is away, so a gateway that reaches neither store nor leader learns late.
-So does one that is cut off from the leader at a fleet's first routes, until it gets a request.
+So does one that is cut off from the leader at a fleet's first routes, until it gets a request. Neither [delivers a message](bug-socket-writes-to-its-paths-old-cell.md) to the old cell meanwhile.

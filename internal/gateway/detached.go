@@ -73,6 +73,7 @@ func (d *detached) relay(w http.ResponseWriter, r *http.Request, l line, respons
 
 // sendParts returns nil once it has sent the last.
 func (d *detached) sendParts(s *stream) error {
+	defer d.tenant.view.WatchPath(withoutHost(s.r.RequestURI), s.who.Cell, d.from.Close)()
 	if s.events != nil {
 		defer s.keepAlive(d.from.Close)()
 	}

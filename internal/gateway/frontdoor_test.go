@@ -8,13 +8,16 @@ import (
 	"net/http"
 	"net/http/httptrace"
 	"os"
+	"slices"
 	"strings"
 	"testing"
 	"time"
 
 	"github.com/coder/websocket"
 	"sluice.dev/sluice/internal/base/bucket"
+	"sluice.dev/sluice/internal/base/clock"
 	"sluice.dev/sluice/internal/base/record"
+	"sluice.dev/sluice/internal/base/rpc"
 	"sluice.dev/sluice/internal/protocol/assets"
 	"sluice.dev/sluice/internal/protocol/cluster"
 	"sluice.dev/sluice/internal/protocol/courier/couriertest"
@@ -210,6 +213,71 @@ func TestASocketIsClosedOnceItsPathLeadsElsewhere(t *testing.T) {
 	if _, _, err := conn.Read(ctx); websocket.CloseStatus(err) != websocket.StatusServiceRestart {
 		t.Errorf("the socket ended with %v", err)
 	}
+}
+
+func TestASocketsMessageDoesNotReachItsPathsOldCell(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t)
+	w.behind(rooms, "")
+	steps := make(chan link.SocketOp, 8)
+	w.Holder(2, func(ctx context.Context, r *link.Request) *link.Response {
+		switch r.Socket.Op {
+		case link.SocketOpen:
+			return &link.Response{Outcome: link.Answered, Status: http.StatusSwitchingProtocols}
+		case link.SocketSend, link.SocketClose:
+			steps <- r.Socket.Op
+		case 0:
+		default:
+			<-ctx.Done()
+		}
+		return couriertest.Answer(r.Cell)
+	})
+	var conn *websocket.Conn
+	testkit.Eventually(t, "the second node has the cell", func() bool {
+		conn, _, _ = websocket.Dial(t.Context(), "ws://"+w.addr+"/rooms/a", &websocket.DialOptions{Host: "notes.example.test"})
+		return conn != nil
+	})
+	send := func() { _ = conn.Write(t.Context(), websocket.MessageText, []byte("x")) } // A slow test may find the connection ended.
+	if send(); <-steps != link.SocketSend {
+		t.Fatal("the first message has not come")
+	}
+	w.moveRooms()
+	testkit.Eventually(t, "the path has its new cell", func() bool { return w.post("notes", "/rooms/a", "x").body == "hall.a" })
+	send()
+	_ = conn.Close(websocket.StatusNormalClosure, "") // The gateway has closed it first.
+	if <-steps != link.SocketClose {
+		t.Error("a message has reached the old cell")
+	}
+}
+
+func TestADetachedStreamIsBrokenOffOnceItsPathLeadsElsewhere(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t)
+	w.behind(rooms, "")
+	node := w.Holder(2, func(context.Context, *link.Request) *link.Response {
+		return &link.Response{Outcome: link.Answered, Status: http.StatusServiceUnavailable, Header: http.Header{link.TicketHeader: {"t"}}}
+	})
+	begun := make(chan struct{})
+	rpc.HandleStream(node.Mux, link.ClaimPath, func(ctx context.Context, _ string, to io.Writer) error {
+		close(begun)
+		_, err := to.Write(slices.Concat(link.BegunPiece(), streamHead))
+		for pings := 0; err == nil && pings < 30 && clock.Sleep(ctx, clock.System(), time.Second) == nil; pings++ {
+			_, err = to.Write(link.PingPiece())
+		}
+		_, err = to.Write(link.EndPiece())
+		return err
+	})
+	done := make(chan result, 1)
+	go func() {
+		got := w.get("/rooms/a")
+		for got.status == http.StatusOK { // The first node still has the cell.
+			got = w.get("/rooms/a")
+		}
+		done <- got
+	}()
+	<-begun
+	w.moveRooms()
+	w.expect(<-done, 0, "unexpected EOF")
 }
 
 func TestKN5ARepeatDoesNotOvertakeItsFirstTryAcrossRoutes(t *testing.T) {

@@ -162,7 +162,11 @@ func (s *socket) advance(ctx context.Context, change func(*window)) {
 
 // forward is a worker's one step. It calls done, within advance, if the step went through in its round.
 func (s *socket) forward(ctx context.Context, r *link.Request, round int, busy *bool, done func(link.Taken)) {
-	response := s.tell(ctx, r, sendPatience)
+	patience := sendPatience
+	if r.Socket.Op == link.SocketSend {
+		patience.SocketURI = s.uri
+	}
+	response := s.tell(ctx, r, patience)
 	code, reason := closeCode(response)
 	status := 0
 	if response.Outcome == link.Answered {

@@ -7,7 +7,7 @@ import { test, type TestContext } from "node:test";
 import { setImmediate } from "node:timers/promises";
 import { setFlagsFromString } from "node:v8";
 import { runInNewContext } from "node:vm";
-import { gzipSync } from "node:zlib";
+import { deflateRawSync, deflateSync, gzipSync } from "node:zlib";
 import { follow, send, UnknownOutcomeError } from "../src/client.js";
 
 type Step = (answer: ServerResponse) => unknown;
@@ -383,9 +383,16 @@ test("a redirect's bytes name the same path as they do to fetch", async (t) => {
 });
 
 test("a compressed body with a mark is decoded, even to nothing", async (t) => {
-  for (const plain of ["", "text"]) {
-    const header = { "Sluice-Node": "n", "Sluice-Marked-End": "MARK", "Sluice-Encoding": "gzip" };
-    const { url } = await serve(t, (answer) => answer.writeHead(200, header).end(Buffer.concat([gzipSync(plain), Buffer.from("MARK")])));
-    assert.equal(await (await send(url)).text(), plain);
+  const formats = [
+    ["gzip", gzipSync],
+    ["deflate", deflateSync],
+    ["deflate", deflateRawSync],
+  ] as const;
+  for (const [format, compress] of formats) {
+    for (const plain of ["", "text"]) {
+      const header = { "Sluice-Node": "n", "Sluice-Marked-End": "MARK", "Sluice-Encoding": format };
+      const { url } = await serve(t, (answer) => answer.writeHead(200, header).end(Buffer.concat([compress(plain), Buffer.from("MARK")])));
+      assert.equal(await (await send(url)).text(), plain);
+    }
   }
 });

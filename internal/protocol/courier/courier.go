@@ -86,6 +86,8 @@ type Patience struct {
 	Insist bool
 	// ByPath says that the request's path has chosen its cell, so that it may go there only while the fleet's routes say so. It needs a Window.
 	ByPath bool
+	// SocketURI, unless empty, is where the socket was opened whose messages the request has. They too may go to its cell only while the routes say so.
+	SocketURI string
 	// Claim, unless nil, takes the tickets of detached requests.
 	Claim Claim
 }
@@ -240,10 +242,13 @@ func (c *Courier) Deliver(ctx context.Context, request *link.Request, p Patience
 }
 
 func (d *delivery) confirmPath(ctx context.Context, hint *routes.Hint) error {
-	if !d.ByPath {
-		return nil
+	switch {
+	case d.ByPath:
+		return d.view.Confirm(ctx, d.request, hint.Node.Release)
+	case d.SocketURI != "":
+		return d.view.ConfirmMessage(ctx, d.SocketURI, d.request.Cell, hint.Node.Release, d.began.Add(d.Hold))
 	}
-	return d.view.Confirm(ctx, d.request, hint.Node.Release)
+	return nil
 }
 
 func (d *delivery) begin() {

@@ -100,6 +100,10 @@ func (f Fleet) RouteMoves(next Release) []paths.Move {
 func (f Fleet) checkHeldRoutes(next Fleet) error {
 	made := next.Newest()
 	for _, h := range next.Holds {
+		holdsMore := !f.IsHeld(h.Group) || !keepsAll(f.Spec.Groups[h.Group], next.Spec.Groups[h.Group], isSame)
+		if release := f.keptOnOtherRoutes(); holdsMore && release != 0 {
+			return conflict("some cells are still on release %d, whose routes lead paths to other cells, so the group %s can get no more cells held: end any hold on that release, and wait until its cells have caught up", release, h.Group)
+		}
 		isNew := !f.IsHeld(h.Group) || made.Number != f.Newest().Number && made.RollbackTo == 0
 		if !isNew {
 			continue
@@ -113,6 +117,23 @@ func (f Fleet) checkHeldRoutes(next Fleet) error {
 		}
 	}
 	return nil
+}
+
+// keptOnOtherRoutes returns a release that has been left cells, and leads paths to other cells than the fleet now does, or zero.
+// Holding one more of those cells would take its paths back.
+func (f Fleet) keptOnOtherRoutes() int {
+	for _, k := range f.Progress.Kept {
+		if kept, known := f.Release(k.Release); known && slices.ContainsFunc(kept.Config.Routes.MovesTo(f.inFront().Config.Routes), paths.Move.HasOtherCell) {
+			return k.Release
+		}
+	}
+	return 0
+}
+
+// HasSameMoves reports false if some path may have changed its cell between two routings. The end of a hold can do that too.
+func (r Routing) HasSameMoves(other Routing) bool {
+	sameCells := func(a, b HeldRoutes) bool { return a.Routes.Equal(b.Routes) && slices.Equal(a.Members, b.Members) }
+	return r.FormerRelease == other.FormerRelease && slices.EqualFunc(r.Apart, other.Apart, sameCells)
 }
 
 // CheckGateways refuses a release that moves paths, while the cluster has a gateway that would go on using the old routes for any length of time.

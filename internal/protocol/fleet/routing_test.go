@@ -120,6 +120,50 @@ func TestAGroupThatIsHeldOnOtherRoutesKeepsItsPaths(t *testing.T) {
 	}
 }
 
+// Whatever is held or let go after a move, and however far the cells have caught up, no path goes back to its old cell.
+func TestNoHoldTakesAPathBack(t *testing.T) {
+	cells, refused := []string{"acme", "ada", "bob"}, 0
+	for seed := range uint64(200) {
+		draw, w := rand.New(rand.NewPCG(seed, 0)), newRoutedWeek(t)
+		w.do(w.Hold(Hold{Group: "acme", Until: monday.Add(time.Hour)}, monday))
+		w.do(w.apply(routedFile("hall", "")))
+		w.end(Kept{Group: "acme", Release: 1})
+		for range 12 {
+			before := *w
+			next, err := w.Fleet, error(nil)
+			switch draw.IntN(6) {
+			case 0, 1:
+				next, err = w.Hold(Hold{Group: "acme", Until: monday.Add(time.Hour)}, monday)
+			case 2:
+				next, err = w.Unhold("acme", at(monday))
+			case 3:
+				next, err = w.apply(strings.Replace(routedFile("hall", ""), "room.acme", "room."+cells[draw.IntN(len(cells))], 1))
+			case 4: // The controller names the group whose cells are left behind.
+				if len(w.Progress.Kept) > 0 {
+					next.Progress.Kept = []Kept{{Group: map[bool]string{true: "acme"}[w.IsHeld("acme")], Release: 1}}
+				}
+			case 5:
+				if !w.IsHeld("acme") {
+					next.Progress.Kept = nil
+				}
+			}
+			if err == nil && w.checkHeldRoutes(next) == nil {
+				w.Fleet = next
+			} else if refused++; len(w.Progress.Kept) == 0 {
+				t.Fatalf("seed %d: an order is refused, though all cells have caught up", seed)
+			}
+			for _, cell := range cells {
+				if was, is := before.cellOf("r/"+cell), w.cellOf("r/"+cell); was != is && (is != "hall."+cell || w.Routing().HasSameMoves(before.Routing())) {
+					t.Fatalf("seed %d: a path has gone from %q to %q", seed, was, is)
+				}
+			}
+		}
+	}
+	if refused < 100 {
+		t.Errorf("only %d orders were refused", refused)
+	}
+}
+
 func TestPathsDoNotMoveBesideAnOlderGateway(t *testing.T) {
 	w := newRoutedWeek(t)
 	for _, c := range []struct {

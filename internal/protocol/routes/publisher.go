@@ -47,6 +47,12 @@ type published struct {
 	// These are replaced, never changed.
 	damaged    []string
 	introduced []lease.Node
+	// moved is when the leader learned of the last change of a path's cell, or of the fleet.
+	moved time.Time
+}
+
+func (f *published) delta(routes []lease.Route) FleetDelta {
+	return FleetDelta{f.Fleet, group(routes), f.damaged, f.introduced, time.Since(f.moved)}
 }
 
 // change names a route that changed, or with a zero range the fleet itself.
@@ -71,12 +77,14 @@ func (p *Publisher) SetFleet(f Fleet) {
 	switch old := p.fleets[f.Name]; {
 	case old == nil || old.ID != f.ID:
 		p.forget(f.Name)
-		p.fleets[f.Name] = &published{Fleet: f, routes: map[keyspace.Range]lease.Route{}}
+		p.fleets[f.Name] = &published{Fleet: f, routes: map[keyspace.Range]lease.Route{}, moved: time.Now()}
 		p.byID[f.ID] = p.fleets[f.Name]
 	case reflect.DeepEqual(old.Fleet, f):
 		return
-	default:
+	case routingOf(&old.Fleet).HasSameMoves(routingOf(&f).Routing):
 		old.Fleet = f
+	default:
+		old.Fleet, old.moved = f, time.Now()
 	}
 	p.record(change{fleet: f.Name})
 }
@@ -203,7 +211,7 @@ func (p *Publisher) since(known Version) Delta {
 	delta := Delta{Version: p.version, Whole: known.Publisher != p.version.Publisher || behind > uint64(len(p.history))}
 	if delta.Whole {
 		for _, f := range p.fleets {
-			delta.Fleets = append(delta.Fleets, FleetDelta{f.Fleet, group(slices.Collect(maps.Values(f.routes))), f.damaged, f.introduced})
+			delta.Fleets = append(delta.Fleets, f.delta(slices.Collect(maps.Values(f.routes))))
 		}
 		return delta
 	}
@@ -223,7 +231,7 @@ func (p *Publisher) since(known Version) Delta {
 				routes = append(routes, route)
 			}
 		}
-		delta.Fleets = append(delta.Fleets, FleetDelta{f.Fleet, group(routes), f.damaged, f.introduced})
+		delta.Fleets = append(delta.Fleets, f.delta(routes))
 	}
 	return delta
 }

@@ -77,6 +77,8 @@ type FleetDelta struct {
 	Damaged []string `json:"damaged,omitempty"`
 	// Introduced has every node that gateways are to call, since it is about to be given cells.
 	Introduced []lease.Node `json:"introduced,omitempty"`
+	// SinceMove is how long the leader has known the paths to keep their cells.
+	SinceMove time.Duration `json:"sinceMove,omitempty"`
 }
 
 // Holding lists ranges of one node.

@@ -41,11 +41,13 @@ type routing struct {
 	Newest int `json:"newest"`
 }
 
-// heardRouting is never changed. Its times are by clock.Wary.
+// heardRouting is never changed, but for moved. Its times are by clock.Wary.
 type heardRouting struct {
 	routing
-	// heard is when the gateway learned of it, and formerEnded when it learned that the newest of the Former tables had been replaced.
-	heard, formerEnded time.Duration
+	// heard is when the gateway learned of it.
+	heard time.Duration
+	// moved is a time.Duration by which paths had last changed their cells. It can only get earlier, and routings with the same moves share it.
+	moved *atomic.Int64
 }
 
 // Choice is where a path leads.
@@ -109,9 +111,9 @@ func (v *View) hear(news routing, replaces func(known *heardRouting) bool) *hear
 	if known != nil && reflect.DeepEqual(known.routing, news) {
 		return known
 	}
-	next := &heardRouting{routing: news, heard: now, formerEnded: now}
-	if known != nil && known.FormerRelease == news.FormerRelease {
-		next.formerEnded = known.formerEnded
+	next := &heardRouting{routing: news, heard: now, moved: new(atomic.Int64)}
+	if next.moved.Store(int64(now)); known != nil && known.HasSameMoves(news.Routing) {
+		next.moved = known.moved
 	}
 	if known == nil || replaces(known) {
 		r.known.Store(next)
@@ -122,6 +124,16 @@ func (v *View) hear(news routing, replaces func(known *heardRouting) bool) *hear
 		}
 	}
 	return next
+}
+
+// hearOfAge takes a leader's word that no path has moved for some time. So a gateway that starts later neither waits nor asks former cells anew.
+func (v *View) hearOfAge(of fleet.Routing, age time.Duration) {
+	r := &v.router
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	if known := r.known.Load(); known.HasSameMoves(of) {
+		known.moved.Store(min(known.moved.Load(), int64(v.table.store.Clock.Wary()-age)))
+	}
 }
 
 // check ends a watch whose path has moved. The caller has mu.
@@ -169,7 +181,7 @@ func (v *View) Choose(ctx context.Context, segments []string) (Choice, error) {
 				return Choice{}, err
 			}
 		}
-		sinceChange := watch.Wary() - r.formerEnded
+		sinceChange := watch.Wary() - time.Duration(r.moved.Load())
 		choice := r.choose(segments, sinceChange)
 		// A path gets its new cell only once no gateway leads it to the old cell.
 		if len(choice.FormerCells) == 0 || sinceChange >= fleet.DomainWait {
@@ -198,13 +210,11 @@ func (r routing) choose(segments []string, sinceChange time.Duration) Choice {
 // Confirm returns nil if a client's request may go to its cell on a node of some release. It waits for the store for as long as the request's Window allows.
 func (v *View) Confirm(ctx context.Context, request *link.Request, release int) error {
 	r := v.router.known.Load()
-	// A release that is unknown here may have brought the first routes.
-	if r.Leased || release > r.Newest {
+	if r.needsLease(release) {
 		ctx, cancel := context.WithTimeout(ctx, request.TimeLeft(true))
 		defer cancel()
-		// The read that Choose has just waited for will do, however slow the store is.
 		var err error
-		if r, err = v.leasedRouting(ctx, v.table.store.Clock.Wary()-2*v.StoreLatency()); err != nil {
+		if r, err = v.attemptsRouting(ctx); err != nil {
 			return err
 		}
 	}
@@ -215,6 +225,34 @@ func (v *View) Confirm(ctx context.Context, request *link.Request, release int) 
 		return ErrPathMoved
 	}
 	return nil
+}
+
+// ConfirmMessage is Confirm for a message of the socket that was opened at a URI. It outlasts a store that is away, until a deadline.
+func (v *View) ConfirmMessage(ctx context.Context, uri, cell string, release int, deadline time.Time) error {
+	if !v.router.known.Load().needsLease(release) {
+		return nil
+	}
+	ctx, cancel := context.WithDeadline(ctx, deadline)
+	defer cancel()
+	r, err := v.attemptsRouting(ctx)
+	for err != nil && clock.Sleep(ctx, v.table.store.Clock, leaseRest) == nil {
+		r, err = v.attemptsRouting(ctx)
+	}
+	if err != nil {
+		return err
+	}
+	if now, _ := r.cellOf(uri); now != cell {
+		return ErrPathMoved
+	}
+	return nil
+}
+
+// needsLease is for a call to a node of some release. One that is unknown here may have brought the first routes.
+func (r *heardRouting) needsLease(release int) bool { return r.Leased || release > r.Newest }
+
+// attemptsRouting returns what an attempt may go by. A read that has just been waited for will do, however slow the store is.
+func (v *View) attemptsRouting(ctx context.Context) (*heardRouting, error) {
+	return v.leasedRouting(ctx, v.table.store.Clock.Wary()-2*v.StoreLatency())
 }
 
 // WatchPath calls moved, on a goroutine of its own, once the gateway learns that a request's URI no longer leads to its cell.

@@ -219,6 +219,73 @@ func TestAPathsFormerCellIsNamedForAsLongAsItHasKeys(t *testing.T) {
 	})
 }
 
+func TestAPathThatMovesAtTheEndOfAHoldWaitsAndNamesItsFormerCell(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		p := newPad(t, roomsIn("room"))
+		p.Spec.Groups, p.Holds = fleet.Groups{"acme": fleet.Members("room.a")}, []fleet.Hold{{Group: "acme"}}
+		p.release(roomsIn("hall"))
+		p.Progress.Kept = []fleet.Kept{{Group: "acme", Release: 1}}
+		p.complete()
+		g := p.startGateway()
+		g.hear(p.Fleet)
+		time.Sleep(time.Hour)
+		if choice, err := g.ask(t.Context(), 1); choice.Cell != "room.a" || err != nil {
+			t.Errorf("during the hold, got %+v, %v", choice, err)
+		}
+		time.Sleep(time.Second)
+		p.Holds = nil
+		p.save()
+		g.hear(p.Fleet)
+		ended := time.Now()
+		choice, err := g.ask(t.Context(), 2)
+		if choice.Cell != "hall.a" || !slices.Equal(choice.FormerCells, []string{"room.a"}) || err != nil || time.Since(ended) < fleet.DomainLease {
+			t.Errorf("got %+v, %v, after %v", choice, err, time.Since(ended))
+		}
+	})
+}
+
+func TestANewGatewayTimesAMoveFromWhenItsLeaderLearnedOfIt(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		p, leader := newPad(t, roomsIn("room")), NewPublisher()
+		leader.SetFleet(Describe(p.Fleet))
+		time.Sleep(time.Hour)
+		p.release(roomsIn("hall"))
+		p.complete()
+		leader.SetFleet(Describe(p.Fleet))
+		moved := time.Now()
+		for _, c := range []struct {
+			startsAfter, answersAfter time.Duration
+			formerCells               int
+		}{{time.Second, fleet.DomainWait, 1}, {10 * time.Minute, 10 * time.Minute, 1}, {time.Hour, time.Hour, 0}} {
+			time.Sleep(c.startsAfter - time.Since(moved))
+			p.release(roomsIn("hall"))
+			leader.SetFleet(Describe(p.Fleet))
+			g := p.startGateway()
+			g.apply(leader.since(Version{}))
+			if choice, err := g.ask(t.Context(), 2); len(choice.FormerCells) != c.formerCells || err != nil || time.Since(moved) != c.answersAfter {
+				t.Errorf("%+v: got %+v, %v, after %v", c, choice, err, time.Since(moved))
+			}
+		}
+	})
+}
+
+func TestAMessageOutlastsTheStoreAndThenGoesByTheNewRoutes(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		p := newPad(t, roomsIn("room"))
+		g := p.startGateway()
+		g.hear(p.Fleet)
+		g.store.isCutOff.Store(true)
+		p.release(roomsIn("hall"))
+		p.complete()
+		time.AfterFunc(100*time.Second, func() { g.store.isCutOff.Store(false) })
+		for _, want := range []error{errRoutingUnread, ErrPathMoved} {
+			if err := testkit.Must(g.view()).ConfirmMessage(t.Context(), "/rooms/a", "room.a", 1, time.Now().Add(90*time.Second)); !errors.Is(err, want) {
+				t.Errorf("got %v, want %v", err, want)
+			}
+		}
+	})
+}
+
 func TestAGatewayThatHearsNothingStillEndsAWatchWhosePathHasMoved(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		p := newPad(t, roomsIn("room"))

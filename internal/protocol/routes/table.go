@@ -152,6 +152,7 @@ func (t *Table) apply(delta Delta) {
 			t.applied++
 		}
 		views[i].published.Store(true)
+		views[i].hearOfAge(routingOf(&changed.Fleet).Routing, changed.SinceMove)
 	}
 	t.mu.Unlock()
 	for i, changed := range delta.Fleets {

@@ -64,8 +64,6 @@ type Backup struct {
 	HasMail bool `json:"hasMail,omitempty"`
 	// FixedTimes is as in admin.Layout. A fleet into which the backup is restored takes that form.
 	FixedTimes bool `json:"fixedTimes,omitempty"`
-	// MayHaveRuns says that only a program which holds runs may restore it.
-	MayHaveRuns bool `json:"mayHaveRuns,omitempty"`
 	// Receipts, unless zero, names the fleet's receipts for the files of `fleet import`.
 	Receipts cellops.Sum `json:"receipts,omitzero"`
 	// Indexes has ranges that, with UnreadRanges, cover every cell once.

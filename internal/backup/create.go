@@ -100,12 +100,12 @@ func (a Archive) Create(ctx context.Context, name string, layout admin.Layout, f
 		return Created{}, err
 	}
 	c.addUp()
-	// A rollout may have migrated some cells before they were read, or given them runs.
+	// A rollout may have migrated some cells before they were read.
 	after, err := f.Layout(ctx)
 	if err != nil {
 		return Created{}, err
 	}
-	c.Migrations, c.MayHaveRuns = after.Migrations, layout.MayCopyRuns || after.MayCopyRuns
+	c.Migrations = after.Migrations
 	return c.Created, a.save(ctx, c.Backup)
 }
 

@@ -28,8 +28,6 @@ type loadTerms struct {
 	Backup     string `json:"backup"`
 	Replace    bool   `json:"replace,omitempty"`
 	FixedTimes bool   `json:"fixedTimes,omitempty"`
-	// MayHaveRuns is as in cellops.WriteTerms.
-	MayHaveRuns bool `json:"mayHaveRuns,omitempty"`
 }
 
 func changeOf[T any](t Transfer, with T) Change[T] {
@@ -41,7 +39,7 @@ func changeOf[T any](t Transfer, with T) Change[T] {
 // BeginLoad returns once no timer fires and no letter arrives in the fleet. The result writes cells under the load's key.
 // From then on, new cells have the backup's form of times.
 func (t Transfer) BeginLoad(ctx context.Context, backup string, replace, fixedTimes bool) (Transfer, error) {
-	load, err := beginLoad.Call(ctx, t.client, changeOf(t, loadTerms{backup, replace, fixedTimes, t.mayHaveRuns}))
+	load, err := beginLoad.Call(ctx, t.client, changeOf(t, loadTerms{backup, replace, fixedTimes}))
 	t.key, t.ofLoad = load.Key, true
 	return t, err
 }
@@ -72,9 +70,6 @@ func (s *server) beginLoad(ctx context.Context, c Change[loadTerms]) (fleet.Load
 	}
 	if r := restorer.OfFleet(); r.Running() {
 		return fleet.Load{}, fleet.ConflictError("a restore of " + c.Fleet + " from its history is under way: wait for it, or end it with `sluice fleet restore --cancel`")
-	}
-	if err := s.checkHoldsRuns(c.Fleet, c.With.MayHaveRuns); err != nil {
-		return fleet.Load{}, err
 	}
 	load := fleet.Load{Backup: c.With.Backup, Key: rand.Text()[:12], Began: s.now()}
 	err = changeLoad(ctx, s, c, func(f fleet.Fleet) (fleet.Fleet, error) {

@@ -52,8 +52,6 @@ type Layout struct {
 	At time.Time `json:"at,omitzero"`
 	// FixedTimes says that new cells store times in the fixed form.
 	FixedTimes bool `json:"fixedTimes,omitempty"`
-	// MayCopyRuns says that a copy of a cell which is made now may have runs.
-	MayCopyRuns bool `json:"mayCopyRuns,omitempty"`
 }
 
 // Lineage is fleet.Lineage.
@@ -94,7 +92,6 @@ type Transfer struct {
 	asOf         int64
 	keepsEntries bool
 	resumed      bool
-	mayHaveRuns  bool
 }
 
 // Transfer returns one for the fleet that has this name and ID.
@@ -112,12 +109,6 @@ func (t Transfer) AsOf(began time.Time) Transfer {
 // KeepingEntries returns the transfer for cells in which entries of the feed wait.
 func (t Transfer) KeepingEntries() Transfer {
 	t.keepsEntries = true
-	return t
-}
-
-// WithRuns returns the transfer for cells that may have runs.
-func (t Transfer) WithRuns() Transfer {
-	t.mayHaveRuns = true
 	return t
 }
 
@@ -176,7 +167,7 @@ func (r *watchedReader) Read(p []byte) (int, error) {
 
 // Write sends cells of one range, as the stream of parcels that fill writes, again if need be. Each cell takes its file once.
 func (t Transfer) Write(ctx context.Context, span keyspace.Range, replace bool, fill func(io.Writer) error) error {
-	query := cellops.WriteTerms{Key: t.key, Replace: replace, OfLoad: t.ofLoad, AsOf: t.asOf, KeepsEntries: t.keepsEntries, Resumed: t.resumed, MayHaveRuns: t.mayHaveRuns}.Query()
+	query := cellops.WriteTerms{Key: t.key, Replace: replace, OfLoad: t.ofLoad, AsOf: t.asOf, KeepsEntries: t.keepsEntries, Resumed: t.resumed}.Query()
 	var progress headway
 	err := t.client.do(ctx, func(ctx context.Context, addr string) error {
 		answer, err := t.upload(ctx, addr, writeRangePath, query, span, &progress, fill)
@@ -234,11 +225,6 @@ func (s *server) mountBackup() {
 	serve(s, restoreMark, looks(Admin), s.restoreMark)
 	serveStream(s, readRangePath, touches(Admin, "backup create"), func(ctx context.Context, r rangeRead, w io.Writer) error {
 		return s.atRange(ctx, r.Fleet, r.Pin, r.Range, func(ctx context.Context, n cellops.Node) error {
-			if s.mayHaveRuns(r.Fleet) {
-				if err := n.CheckBackupKeepsRuns(ctx, r.Range); err != nil {
-					return err
-				}
-			}
 			parcels, err := n.ReadRange(ctx, r.RangeQuery)
 			if err != nil {
 				return err
@@ -253,9 +239,6 @@ func (s *server) mountBackup() {
 			return &rpc.Error{Status: http.StatusPreconditionFailed, Message: ErrLoadOver.Error()}
 		}
 		return s.atRange(ctx, r.Fleet, r.Pin, r.span, func(ctx context.Context, n cellops.Node) error {
-			if err := s.checkHoldsRuns(r.Fleet, r.terms.MayHaveRuns); err != nil {
-				return err
-			}
 			return n.WriteCells(ctx, r.terms, parcels)
 		})
 	})
@@ -300,7 +283,6 @@ func (s *server) layout(ctx context.Context, r Ref) (Layout, error) {
 	}
 	f, err := s.Controller.Fleet(r.Fleet)
 	layout := Layout{ID: f.ID, Fork: f.Fork, Created: f.Created, Migrations: f.Progress.Migrations, Holders: byNode, Damaged: damaged, At: s.now(), FixedTimes: f.HasFixedTimes()}
-	layout.MayCopyRuns = s.mayCopyRuns(r.Fleet)
 	layout.Unended = s.unended(r.Fleet)
 	if f.Loading != nil {
 		layout.Loading = f.Loading.Backup

@@ -2,11 +2,8 @@ package admin
 
 import (
 	"context"
-	"slices"
 
-	"sluice.dev/sluice/internal/controller/restorer"
 	"sluice.dev/sluice/internal/protocol/cellops"
-	"sluice.dev/sluice/internal/protocol/fleet"
 )
 
 // The endpoints for a cell's runs.
@@ -20,35 +17,6 @@ const (
 type RunRef struct {
 	CellRef
 	Run string `json:"run,omitempty"`
-}
-
-func (s *server) mayHaveRuns(name string) bool {
-	f, err := s.Controller.Fleet(name)
-	return err != nil || f.Progress.HadRuns
-}
-
-// mayCopyRuns is false while every node is of 0.5.0, since no cell that has had a run is copied then.
-func (s *server) mayCopyRuns(name string) bool {
-	if !s.mayHaveRuns(name) {
-		return false
-	}
-	restores, err := s.Controller.Restorer(name)
-	if err != nil {
-		return true
-	}
-	live := restores.Fleet.Nodes().Live
-	return len(live) == 0 || slices.ContainsFunc(live, func(n restorer.Node) bool { return n.KnowsMoves })
-}
-
-// checkHoldsRuns refuses a backup's cells for a program of 0.5.0, if they may have runs.
-func (s *server) checkHoldsRuns(name string, mayHaveRuns bool) error {
-	if !mayHaveRuns {
-		return nil
-	}
-	if outdated, err := s.Controller.Outdated(name); !outdated || err != nil {
-		return err
-	}
-	return fleet.ConflictError("the backup may have runs, which a program of Sluice 0.5.0 would let repeat their steps: build the app with a newer Sluice, and deploy that to " + name + " first")
 }
 
 func (s *server) mountRuns() {

@@ -203,8 +203,6 @@ type WriteTerms struct {
 	AsOf int64
 	// KeepsEntries has the leader refuse the cells for a program that would drop their feed's waiting entries.
 	KeepsEntries bool
-	// MayHaveRuns has the leader refuse the cells for a program that would not hold their runs.
-	MayHaveRuns bool
 }
 
 // BackupAge is as in Origin. It is rounded up, since the commit is stamped a moment later.
@@ -219,7 +217,7 @@ func (t WriteTerms) BackupAge(now time.Time) int64 {
 func (t WriteTerms) Query() url.Values {
 	return url.Values{
 		"key": {t.Key}, "replace": {strconv.FormatBool(t.Replace)}, "load": {strconv.FormatBool(t.OfLoad)}, "asOf": {strconv.FormatInt(t.AsOf, 10)},
-		"entries": {strconv.FormatBool(t.KeepsEntries)}, "resumed": {strconv.FormatBool(t.Resumed)}, "runs": {strconv.FormatBool(t.MayHaveRuns)},
+		"entries": {strconv.FormatBool(t.KeepsEntries)}, "resumed": {strconv.FormatBool(t.Resumed)},
 	}
 }
 
@@ -228,7 +226,7 @@ func ParseWrite(query url.Values) WriteTerms {
 	asOf, _ := strconv.ParseInt(query.Get("asOf"), 10, 64)
 	return WriteTerms{
 		Key: query.Get("key"), Replace: query.Get("replace") == "true", OfLoad: query.Get("load") == "true", AsOf: asOf,
-		KeepsEntries: query.Get("entries") == "true", Resumed: query.Get("resumed") == "true", MayHaveRuns: query.Get("runs") == "true",
+		KeepsEntries: query.Get("entries") == "true", Resumed: query.Get("resumed") == "true",
 	}
 }
 

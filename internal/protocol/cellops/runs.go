@@ -2,9 +2,6 @@ package cellops
 
 import (
 	"context"
-	"errors"
-	"net/http"
-	"strings"
 
 	"sluice.dev/sluice/internal/base/rpc"
 )
@@ -48,21 +45,10 @@ type SteerOrder struct {
 
 // ListRuns returns a cell's runs, the oldest first.
 func (n Node) ListRuns(ctx context.Context, cell string) (Runs, error) {
-	return n.callAboutRuns(ctx, ListRunsPath, Target{Cell: cell})
+	return rpc.Call[Runs](ctx, n.Client, n.Addr, ListRunsPath, Target{Cell: cell})
 }
 
 // SteerRuns returns the runs that the order names, as it has left them. It is safe to repeat.
 func (n Node) SteerRuns(ctx context.Context, order SteerOrder) (Runs, error) {
-	return n.callAboutRuns(ctx, SteerRunsPath, order)
-}
-
-var errRunsUnknown = &rpc.Error{Status: http.StatusConflict, Message: "the cell is on a program of Sluice 0.5.0, under which its runs stand still: deploy a newer one first"}
-
-// callAboutRuns is the one place that refuses a node of 0.5.0, whose ServeMux lacks the path.
-func (n Node) callAboutRuns(ctx context.Context, path string, request any) (Runs, error) {
-	runs, err := rpc.Call[Runs](ctx, n.Client, n.Addr, path, request)
-	if refusal, ok := errors.AsType[*rpc.Error](err); ok && refusal.Status == http.StatusNotFound && strings.Contains(refusal.Message, "page not found") {
-		err = errRunsUnknown
-	}
-	return runs, err
+	return rpc.Call[Runs](ctx, n.Client, n.Addr, SteerRunsPath, order)
 }

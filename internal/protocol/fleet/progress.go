@@ -38,8 +38,6 @@ type Progress struct {
 	Served int `json:"served,omitempty"`
 	// RanPrevious says that a program of protocol 4 has had cells although the fleet has FixedTimes, from before any cell is given to it.
 	RanPrevious bool `json:"ranPrevious,omitempty"`
-	// HadRuns says that a release which has runs has been started.
-	HadRuns bool `json:"hadRuns,omitempty"`
 	// Migrations has a release's from before any cell is given to it.
 	Migrations migration.Ledger `json:"migrations,omitempty"`
 	// MigrationCounts says how many each release that has reached every cell has.

@@ -34,7 +34,6 @@ func Admit(f *diagnose.Fleet, next fleet.Progress) (fleet.Progress, Admission) {
 	if n == nil { // Then nothing can be given to it.
 		return next, a
 	}
-	next.HadRuns = next.HadRuns || n.Report.Schema.Runs
 	a.list = n.Report.Migrations.List
 	a.unsaved = !f.Record.Progress.Migrations.Covers(a.list)
 	rejected := next.Verdict(f.Newest.Number) != ""

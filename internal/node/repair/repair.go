@@ -136,6 +136,10 @@ func (s *Server) Repair(ctx context.Context, span keyspace.Range, terms damage.T
 		return damage.Loss{}, context.Cause(ctx)
 	}
 	ctx = engine.ForRepair(ctx)
+	setbacks, err := damage.WithSavedSetbacks(ctx, s.kernel.Engine.FleetStore(), span, terms.Setbacks, s.kernel.Calendar.Now())
+	if err != nil {
+		return damage.Loss{}, err
+	}
 	begun, err := s.kernel.Engine.BeginRepair(ctx, span, terms.Objects)
 	if err != nil {
 		return damage.Loss{}, err
@@ -175,7 +179,7 @@ func (s *Server) Repair(ctx context.Context, span keyspace.Range, terms damage.T
 		return damage.Loss{}, err
 	}
 	s.holds.Release(span)
-	return j.outcome(), j.finish(ctx, terms.Setbacks)
+	return j.outcome(), j.finish(ctx, setbacks)
 }
 
 // finish also has the overwritten cells queue the letters that they owe, most of which are in their past.
@@ -190,7 +194,10 @@ func (j *job) finish(ctx context.Context, setbacks letters.Setbacks) error {
 	if err := first(ctx); err != nil {
 		return err
 	}
-	return second(ctx)
+	if err := second(ctx); err != nil {
+		return err
+	}
+	return damage.NoteRepaired(ctx, j.kernel.Engine.FleetStore(), j.loss.Range, j.kernel.Calendar.Now())
 }
 
 // wants reports whether a cell is better off with the state of a backup that began in some second.

@@ -187,24 +187,21 @@ func damagedPair(w *World) pair {
 	return p
 }
 
-// saved does what the leader does with a range's terms.
-func saved(w *World, span keyspace.Range, terms damage.Terms) damage.Terms {
+// saved saves a repair's setbacks, as the leader does.
+func saved(w *World, terms damage.Terms) damage.Terms {
 	Check(damage.SaveSetbacks(w.T.Context(), w.FleetStore(), terms.Setbacks, time.Now()))
-	terms.Setbacks = Must(damage.WithSavedSetbacks(w.T.Context(), w.FleetStore(), span, terms.Setbacks, time.Now()))
 	return terms
 }
 
 func TestARepairThatIsRunAgainHasADamagedSenderDeliverItsLetters(t *testing.T) {
 	InWorld(t, Mailer(nil), func(t *testing.T, w *World) {
 		p := damagedPair(w)
-		Check(repairWith(w, p.ranges[0], saved(w, p.ranges[0], p.queueAgain()[0])))
-		Check(damage.NoteRepaired(t.Context(), w.FleetStore(), p.ranges[0], time.Now()))
+		Check(repairWith(w, p.ranges[0], saved(w, p.queueAgain()[0])))
 		restartHalves(w, 0)
 		wantDamaged(w, p.from)
 		again := queueAgain(w, p.ranges[1])
 		again.Setbacks = letters.Setbacks{{Range: p.ranges[1], Others: letters.Never}}
-		Check(repairWith(w, p.ranges[1], saved(w, p.ranges[1], again)))
-		Check(damage.NoteRepaired(t.Context(), w.FleetStore(), p.ranges[1], time.Now()))
+		Check(repairWith(w, p.ranges[1], saved(w, again)))
 		w.ExpectLog(time.Minute, p.to, p.from+":1 "+p.from+":2")
 		if left := Must(damage.WithSavedSetbacks(t.Context(), w.FleetStore(), p.ranges[1], nil, time.Now())); len(left) > 0 {
 			t.Errorf("the finished repair has left %+v", left)

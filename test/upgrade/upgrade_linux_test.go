@@ -5,6 +5,7 @@
 package upgrade
 
 import (
+	"context"
 	"encoding/json"
 	"flag"
 	"maps"
@@ -18,6 +19,7 @@ import (
 	"testing"
 	"time"
 
+	"sluice.dev/sluice/internal/base/bucket"
 	"sluice.dev/sluice/internal/bench/rig"
 	"sluice.dev/sluice/internal/bench/testcluster"
 	"sluice.dev/sluice/internal/protocol/address"
@@ -74,12 +76,23 @@ func unpack(t *testing.T, fixture string) *site {
 	config.Store.Endpoints, operator.Admin = []string{config.StoreURL(s.Of("store")[0].Addr())}, []string{s.Of("controller")[0].AdminAddr()}
 	s.Must(cluster.WriteFile(s.ClusterFile(), config))
 	s.Must(cluster.WriteFile(s.Rig.Context, operator))
+	// Since 0.6.0 a store records its address, and would now pass for a copy.
+	store, objects := s.Of("store")[0], testkit.Must(bucket.Open(config.Store))
+	store.Start()
+	testkit.Must(bucket.Insist(s.Context(), func(ctx context.Context) (struct{}, error) { return struct{}{}, objects.Delete(ctx, cluster.HomeKey) }))
+	store.Stop()
 	return s
 }
 
+func TestAStoppedClusterIsUpgraded(t *testing.T) { upgradeStopped(t, "0.4.0", "0.5.0", "0.6.0") }
+
+func TestAStoppedClusterOfAnEarlyVersionIsUpgraded(t *testing.T) {
+	upgradeStopped(t, "0.1.0", "0.2.0", "0.3.0")
+}
+
 // Here the old nodes outlive their supervisors, and the old programs are still there to be tried.
-func TestAStoppedClusterIsUpgraded(t *testing.T) {
-	for _, version := range []string{"0.1.0", "0.2.0", "0.3.0", "0.4.0", "0.5.0", "0.6.0"} {
+func upgradeStopped(t *testing.T, versions ...string) {
+	for _, version := range versions {
 		t.Run(version, func(t *testing.T) {
 			old := buildRelease(t, version)
 			s := newSite(t, old.sluice)

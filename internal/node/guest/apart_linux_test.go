@@ -54,7 +54,7 @@ func TestARedirectThatIsMadeFromTheRequestsURLStaysInItsCell(t *testing.T) {
 			{"ada", "ORIGIN/adam", "http://app.localhost/ada/adam"},
 			{"ada", "ORIGIN/%", "http://app.localhost/ada/%"},
 			{"ada", "https://app.localhost/notes", "https://app.localhost/ada/notes"},
-			{"ada", "ORIGIN/%61da/notes", "http://app.localhost/%61da/notes"},
+			{"ada", "ORIGIN/%61da/notes", "http://app.localhost/ada/notes"}, // The cell is spelt as in the request, whose cookies have that path.
 			{"redirect", "ORIGIN/redirect/", "http://app.localhost/redirect/redirect/"},
 			{"redirect", "ORIGIN/redirect/redirect/1", "http://app.localhost/redirect/redirect/1"},
 			{"ada", "https://www.app.localhost/redirect", "https://www.app.localhost/ada/redirect"},

@@ -22,3 +22,5 @@ A key in the span is dropped even if a newer table has it, since the scan cannot
 
 A second reader (a model) flipped a bit in both copies under a fleet of four nodes. The store stopped, `accept` dropped the span, and no cell answered with less than it had saved.
 The span had three nodes' records, which sort just before the packs. [`fleet repair`](damage-and-repair.md) could not open those nodes' ranges, so their cells stayed down.
+
+[A later fix](bug-two-flipped-bits-drop-a-span.md) mends flipped bits, and keeps the keys of the span that can be read.

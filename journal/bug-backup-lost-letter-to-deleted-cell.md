@@ -19,6 +19,8 @@ round's last survey. The test's cells now leave one.
 
 **Cost.** A backup of a fleet without mail takes three surveys, which read each cell's header once. A survey carries 20 bytes for each cell of a range that has changed.
 
-**Left.** A cell that has its first letter, is deleted, and is made again without mail over ten minutes later, all within one backup, still keeps its first copy.
+**Left.** A cell that has its first letter, is deleted, and is made again without mail over ten minutes later, all within one backup, still kept its first copy.
+Commit 57050b55 mended that: a survey says when each cell began, and a copy from before then is read again. `TestABackupHasNoOlderCopyOfARecipientWhoseNameIsUsedAgain` has it.
+This page had gone on calling it open, so it was reported again as KN4. On real processes, with names that were used again after 740 s, none of 40 letters was lost.
 
 **Test.** `TestABackupHasNoOlderCopyOfACellThatHadALetterAndWasDeleted`, in `internal/backup`.

@@ -24,3 +24,5 @@ A delete or a large upload has no condition. So end a move that hangs, if you ca
 - After moves from A to B and B to C, and an interrupted one back to B, repeating the first command opened the partial B beside C. It now opens only a target that is arriving from its own source.
 
 **Tests.** `TestAMoveThatAnotherHasOvertakenChangesNothingMore`, `TestAMoveThatHasBeenCancelledFencesNoMoreNodes` and `TestRepeatingAnOldMoveDoesNotOpenThePartOfALaterOne` all failed before.
+
+[A later fix](bug-late-call-of-an-overtaken-move.md) stops the calls that were left.

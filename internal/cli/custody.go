@@ -73,7 +73,7 @@ func storeAcceptCommand(g *globals) *cobra.Command {
 		case doubt.Loss:
 			return say(c.session, doubt, "Accepted. Controllers, gateways and supervisors have exited: start any that nothing restarts.")
 		case len(doubt.Unreadable) > 0:
-			return say(c.session, doubt, "Dropped %v. `sluice status` names the objects that a fleet misses.", doubt.Unreadable)
+			return say(c.session, doubt, "Dropped what could not be read of %v. `sluice status` names the objects that a fleet misses.", doubt.Unreadable)
 		}
 		return say(c.session, doubt, "Accepted. The store takes writes again.")
 	})
@@ -85,7 +85,7 @@ func storeAcceptCommand(g *globals) *cobra.Command {
 func describeDoubt(d custody.Doubt) string {
 	var lines []string
 	for _, span := range d.Unreadable {
-		lines = append(lines, fmt.Sprintf("This deletes %s for good.", span))
+		lines = append(lines, fmt.Sprintf("This deletes for good what cannot be read of %s.", span))
 	}
 	if d.Loss {
 		lines = append(lines, "This gives up every write that the store lacks, ends every node, and deletes the nodes' logs on their hosts.")

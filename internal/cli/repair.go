@@ -19,6 +19,7 @@ import (
 	"sluice.dev/sluice/internal/protocol/cellops"
 	"sluice.dev/sluice/internal/protocol/damage"
 	"sluice.dev/sluice/internal/protocol/fleet"
+	"sluice.dev/sluice/internal/protocol/keyspace"
 	"sluice.dev/sluice/internal/protocol/letters"
 )
 
@@ -94,7 +95,7 @@ func (r *fleetRepair) run(ctx context.Context) error {
 	// All is listed, and the backup is verified, before any range is touched.
 	var losses []damage.Loss
 	var parts []backup.Part
-	for _, span := range survey.Ranges {
+	for _, span := range r.suspects(survey) {
 		loss, err := admin.GetLoss.Call(ctx, r.Client, admin.RangeRef{Ref: admin.Ref{Fleet: r.result.Fleet}, Pin: admin.Pin{ID: survey.ID}, Range: span})
 		if err != nil {
 			return err
@@ -116,6 +117,18 @@ func (r *fleetRepair) run(ctx context.Context) error {
 	}
 	r.listed = losses
 	return r.giveUp(ctx, survey.ID, losses, parts)
+}
+
+// suspects adds to a survey's ranges those of the logs that have been given up. A node knows of their damage only once it has tried to load them.
+func (r *fleetRepair) suspects(survey admin.DamageSurvey) []keyspace.Range {
+	ranges := slices.Clone(survey.Ranges)
+	for _, log := range r.result.Logs {
+		if r.yes {
+			ranges = append(ranges, log.Ranges...)
+		}
+	}
+	slices.Sort(ranges)
+	return slices.Compact(ranges)
 }
 
 // giveUp repairs ranges, once their cells' senders have queued the letters that this costs.
@@ -215,7 +228,7 @@ func (r *fleetRepair) openBackup(ctx context.Context, survey admin.DamageSurvey)
 
 // giveUpLogs returns the first survey in which the logs' ranges have nodes. Those ranges are still closed then.
 func (r *fleetRepair) giveUpLogs(ctx context.Context, survey admin.DamageSurvey) (_ admin.DamageSurvey, err error) {
-	for began := time.Now(); len(survey.Logs) > 0; {
+	for began := time.Now(); r.unrecovered(survey) != ""; {
 		for _, log := range survey.Logs {
 			if !slices.ContainsFunc(r.result.Logs, func(known lostlogs.Log) bool { return known.Node == log.Node }) {
 				r.note("Giving up what the log of %s has lost.", log.Node)
@@ -225,7 +238,7 @@ func (r *fleetRepair) giveUpLogs(ctx context.Context, survey admin.DamageSurvey)
 				return survey, err
 			}
 		}
-		for asked := time.Now(); len(survey.Logs) > 0 && time.Since(asked) < recoveryPatience/6; {
+		for asked := time.Now(); r.unrecovered(survey) != "" && time.Since(asked) < recoveryPatience/6; {
 			if err = clock.Sleep(ctx, clock.System(), time.Second); err == nil {
 				survey, err = r.survey(ctx)
 			}
@@ -233,11 +246,24 @@ func (r *fleetRepair) giveUpLogs(ctx context.Context, survey admin.DamageSurvey)
 				return survey, err
 			}
 		}
-		if len(survey.Logs) > 0 && time.Since(began) > recoveryPatience {
-			return survey, fmt.Errorf("the ranges of %s have not been recovered yet: see `sluice status %s`, and run this again", survey.Logs[0].Node, r.result.Fleet)
+		if node := r.unrecovered(survey); node != "" && time.Since(began) > recoveryPatience {
+			return survey, fmt.Errorf("the ranges of %s have not been recovered yet: see `sluice status %s`, and run this again", node, r.result.Fleet)
 		}
 	}
 	return survey, nil
+}
+
+// unrecovered returns a node whose log has yet to be given up, or whose ranges have yet to get nodes. Such a range can look beyond repair meanwhile.
+func (r *fleetRepair) unrecovered(survey admin.DamageSurvey) (node string) {
+	if len(survey.Logs) > 0 {
+		return survey.Logs[0].Node
+	}
+	for _, log := range r.result.Logs {
+		if slices.ContainsFunc(log.Ranges, func(span keyspace.Range) bool { return survey.Beyond[span] != "" }) {
+			return log.Node
+		}
+	}
+	return ""
 }
 
 func (r *fleetRepair) partFor(ctx context.Context, loss damage.Loss) (backup.Part, error) {

@@ -168,6 +168,8 @@ type Change struct {
 	MigratedBytes int64
 	// Incidental says that the rest of the growth is only Sluice's records of a request, which may pass the quota by an eighth, for the same reason.
 	Incidental bool
+	// Repairs is set by the engine for a transaction under ForRepair. The quota does not refuse it, or the cells of a full fleet would stay closed.
+	Repairs bool
 }
 
 // Proof stands for a transaction being safe to answer.

@@ -89,7 +89,7 @@ func awaitDrop(ctx context.Context, port *sharedPort, c Config) (word wire.Accep
 		defer stop()
 		s := &stopped{config: c, lost: lost, end: ending{stop: stop}}
 		s.refusal = fail(http.StatusServiceUnavailable, wire.CodeWaiting, fmt.Sprintf("the store has stopped, since both copies of a part of its index are corrupt. "+
-			"It has lost %v. Start it on a sound copy of its disk, or give those up with `sluice store accept`", lost))
+			"It has lost some of %v. Start it on a sound copy of its disk, or give those up with `sluice store accept`", lost))
 		c.Log.Error(s.refusal.Message, "dir", c.Dir)
 		if c.OnServing != nil {
 			c.OnServing(func() error { return errors.New("the store's index cannot be mended") })

@@ -49,7 +49,10 @@ func Serve(ctx context.Context, listener net.Listener, c Config) error {
 	for vouched := false; ; {
 		word, err := live(ctx, port, c, vouched)
 		if errors.Is(err, disk.ErrUnreadable) {
-			word, err = awaitDrop(ctx, port, c)
+			var mended bool
+			if mended, err = disk.MendBits(vfs.Default, c.Dir, c.Log); err == nil && !mended {
+				word, err = awaitDrop(ctx, port, c)
+			}
 		}
 		if err != nil || ctx.Err() != nil {
 			return err

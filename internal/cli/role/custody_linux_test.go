@@ -299,9 +299,9 @@ func TestAStoreThatRestartsBesideADeadControllerWaitsForAPerson(t *testing.T) {
 	testkit.Eventually(t, "the status has dropped it", func() bool { return !strings.Contains(s.Run("status", "notes"), "store accept") })
 }
 
-func TestAnIndexThatCannotBeMendedStopsTheStoreUntilAPersonAccepts(t *testing.T) {
-	t.Parallel()
-	s := testcluster.NewSite(t, testcluster.SiteOptions{OneAddress: true})
+// withSpoiltIndex starts a store of 1,000 objects, in both copies of whose index some bits of one entry have flipped.
+func withSpoiltIndex(t *testing.T, bits byte) (s *testcluster.Site, spoiltKey string) {
+	s = testcluster.NewSite(t, testcluster.SiteOptions{OneAddress: true})
 	disk := s.Add("store", "store")
 	s.Add("controller", "controller")
 	s.Must(s.Init("--tls=false"))
@@ -326,12 +326,27 @@ func TestAnIndexThatCannotBeMendedStopsTheStoreUntilAPersonAccepts(t *testing.T)
 	lost := 500 + slices.IndexFunc(etags[500:], func(etag []byte) bool { return len(having(etag)) == 2 })
 	for _, path := range having(etags[lost]) {
 		data := testkit.Must(os.ReadFile(path))
-		data[bytes.Index(data, etags[lost])] ^= 1
+		data[bytes.Index(data, etags[lost])] ^= bits
 		s.Must(os.WriteFile(path, data, 0o600))
 	}
 
 	disk.Start()
-	lostKey := fmt.Sprintf("k%03d", lost)
+	return s, fmt.Sprintf("k%03d", lost)
+}
+
+func TestABitThatHasFlippedInBothCopiesOfTheIndexCostsNothing(t *testing.T) {
+	t.Parallel()
+	s, key := withSpoiltIndex(t, 1)
+	testkit.Must(rig.Poll(s.Context(), func() (bucket.Object, error) { return s.Bucket.Get(s.Context(), key) }, func(bucket.Object) bool { return true }))
+	if listed := testkit.Must(bucket.Insist(s.Context(), func(ctx context.Context) ([]bucket.Info, error) { return s.Bucket.List(ctx, "k", "") })); len(listed) != 1000 {
+		t.Errorf("%d objects are listed", len(listed))
+	}
+}
+
+func TestAnIndexThatCannotBeMendedStopsTheStoreUntilAPersonAccepts(t *testing.T) {
+	t.Parallel()
+	s, lostKey := withSpoiltIndex(t, 0x11)
+	get := func(key string) (bucket.Object, error) { return s.Bucket.Get(s.Context(), key) }
 	testkit.Must(rig.Poll(s.Context(), func() (string, error) {
 		_, _ = get(lostKey) // The store meets the damage.
 		return fmt.Sprint(get("k000")), nil

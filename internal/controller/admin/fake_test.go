@@ -196,6 +196,8 @@ func (fakeController) Guide(string) (string, error) { return "", nil }
 
 func (fakeController) NotePurge(context.Context, string, purge.ID) error { return nil }
 
+func (fakeController) Reporting(string) ([]string, error) { return nil, nil }
+
 func (c fakeController) Outdated(string) (bool, error) { return c.outdated.Load(), nil }
 
 func (c fakeController) Confirmed() bool { return c.epoch.Load()%2 == c.index && !c.unconfirmed.Load() }

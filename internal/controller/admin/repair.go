@@ -16,7 +16,6 @@ import (
 	"sluice.dev/sluice/internal/base/record"
 	"sluice.dev/sluice/internal/base/rpc"
 	"sluice.dev/sluice/internal/controller/lostlogs"
-	"sluice.dev/sluice/internal/engine/nodelog"
 	"sluice.dev/sluice/internal/protocol/cellops"
 	"sluice.dev/sluice/internal/protocol/cluster"
 	"sluice.dev/sluice/internal/protocol/damage"
@@ -199,11 +198,15 @@ func (s *server) surveyDamage(ctx context.Context, r Ref) (DamageSurvey, error) 
 // giveUpLog does nothing unless the log is still damaged.
 func (s *server) giveUpLog(ctx context.Context, l LogRef) (None, error) {
 	survey, _, err := s.repairable(ctx, l.Fleet)
+	var reporting []string
+	if err == nil {
+		reporting, err = s.Controller.Reporting(l.Fleet)
+	}
 	if err == nil {
 		err = s.checkPin(l, l.Fleet)
 	}
-	if err == nil && slices.ContainsFunc(survey.Logs, func(lost lostlogs.Log) bool { return lost.Node == l.Node }) {
-		err = nodelog.GiveUp(ctx, s.dataOf(survey.ID), l.Node)
+	if at := slices.IndexFunc(survey.Logs, func(lost lostlogs.Log) bool { return lost.Node == l.Node }); err == nil && at >= 0 {
+		err = lostlogs.GiveUp(ctx, s.dataOf(survey.ID), survey.Logs[at], reporting, s.now())
 	}
 	return None{}, err
 }

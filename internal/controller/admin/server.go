@@ -62,6 +62,8 @@ type Controller interface {
 	Holders(ctx context.Context, name string, only ...keyspace.Range) (map[keyspace.Range]lease.Node, error)
 	// Outdated reports whether some of the holders run a program of an earlier version.
 	Outdated(name string) (bool, error)
+	// Reporting returns the nodes that have not been given up, and have said which ranges they hold.
+	Reporting(name string) ([]string, error)
 	// NotePurge tells of an intent that a node has stored.
 	NotePurge(ctx context.Context, name string, id purge.ID) error
 	// Guide returns the address of a node with the most of the migrations that cells may have, or none.

@@ -1,6 +1,6 @@
 // Package lostlogs finds the dead nodes' logs that only a repair can end.
 //
-// It goes by the store alone. The leader gives such a log up with nodelog.GiveUp, and the recoveries that it keeps ordering do the rest.
+// It goes by the store alone. The leader gives such a log up with GiveUp, and the recoveries that it keeps ordering do the rest.
 package lostlogs
 
 import (
@@ -8,6 +8,7 @@ import (
 	"errors"
 	"maps"
 	"slices"
+	"time"
 
 	"sluice.dev/sluice/internal/base/bucket"
 	"sluice.dev/sluice/internal/base/record"
@@ -25,20 +26,24 @@ type Log struct {
 	Ranges []keyspace.Range `json:"ranges,omitempty"`
 }
 
-// Stranding returns the logs that keep ranges from being recovered. The other ranges have lost a lease or
-// a node's record, or have an older one. Nothing then says what their data is, so they are beyond repair.
+// Stranding returns the logs that keep ranges from being recovered. That includes a log whose node's record is lost.
+// The other ranges have lost their lease, or have an older one. Nothing then says what their data is, so they are beyond repair.
 func Stranding(ctx context.Context, s record.Store, stranded cellops.Damaged) (logs []Log, beyond cellops.Damaged, _ error) {
-	read, beyond := map[string]*nodelog.Remains{}, cellops.Damaged{}
+	read, recordless, beyond := map[string]*nodelog.Remains{}, map[string]bool{}, cellops.Damaged{}
 	for _, span := range slices.Sorted(maps.Keys(stranded)) {
 		stored, err := lease.Read(ctx, s, span)
 		node := stored.Value.Holder.Name
-		if err == nil && read[node] == nil {
-			read[node], err = nodelog.Inspect(ctx, s, node)
+		if err == nil && node != "" && read[node] == nil && !recordless[node] {
+			if _, err = lease.ReadWill(ctx, s, node); nodelog.IsRecordLost(err) {
+				recordless[node], err = true, nil
+			} else if err == nil {
+				read[node], err = nodelog.Inspect(ctx, s, node)
+			}
 		}
 		if err != nil && !errors.Is(err, record.ErrDamaged) && !errors.Is(err, bucket.ErrNotFound) {
 			return nil, nil, err
 		}
-		if err != nil || !mayHaveLost(read[node], stored) {
+		if err != nil || node == "" || !recordless[node] && !mayHaveLost(read[node], stored) {
 			beyond[span] = stranded[span]
 			continue
 		}
@@ -49,6 +54,14 @@ func Stranding(ctx context.Context, s record.Store, stranded cellops.Damaged) (l
 		logs[at].Ranges = append(logs[at].Ranges, span)
 	}
 	return logs, beyond, nil
+}
+
+// GiveUp accepts the loss of whatever a log lacks, or its node's record had. Reporting names the nodes that are known not to hold the log's ranges.
+func GiveUp(ctx context.Context, s record.Store, log Log, reporting []string, now time.Time) error {
+	if _, err := lease.ReadWill(ctx, s, log.Node); !nodelog.IsRecordLost(err) {
+		return nodelog.GiveUp(ctx, s, log.Node)
+	}
+	return nodelog.GiveUpRecord(ctx, s, log.Node, log.Ranges, reporting, now)
 }
 
 func mayHaveLost(log *nodelog.Remains, stored lease.Record) bool {

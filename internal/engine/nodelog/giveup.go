@@ -34,8 +34,14 @@ func (r *Remains) GivenUp() bool { return r.state.Value.GivenUp }
 // other: the last that begins with a whole file, or else the first. That may not follow the lease's packs.
 func (r *Remains) Salvage(l lease.Lease) []patch.Delta {
 	runs, broken := map[string][]patch.Delta{}, map[string]bool{}
+	type commitID struct {
+		cell     string
+		from, to uint64
+	}
 	var cells []string
+	seen := map[commitID]bool{}
 	for _, d := range r.commitsAfter(l) {
+		id := commitID{d.Cell, d.From, d.To}
 		switch run := runs[d.Cell]; {
 		case len(run) == 0:
 			runs[d.Cell], cells = []patch.Delta{d}, append(cells, d.Cell)
@@ -43,9 +49,11 @@ func (r *Remains) Salvage(l lease.Lease) []patch.Delta {
 			runs[d.Cell] = append(run, d)
 		case d.Keep == 0:
 			runs[d.Cell], broken[d.Cell] = []patch.Delta{d}, false
+		case seen[id]: // A stand-in for a lost record may name two objects that have it.
 		default:
 			broken[d.Cell] = true
 		}
+		seen[id] = true
 	}
 	var tail []patch.Delta
 	for _, cell := range cells {

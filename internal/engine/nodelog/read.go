@@ -118,27 +118,41 @@ func Inspect(ctx context.Context, s record.Store, node string) (*Remains, error)
 	if err != nil {
 		return nil, err
 	}
-	var lanes []lane.Closed
-	for _, name := range state.Value.lanesNeeded() {
-		view, err := viewLane(ctx, s, name.ID)
+	return inspectAs(ctx, s, node, state.Value)
+}
+
+// inspectAs is Inspect by some record.
+func inspectAs(ctx context.Context, s record.Store, node string, state State) (*Remains, error) {
+	carried, err := inspectLanes(ctx, s, node, state.lanesNeeded())
+	if err != nil {
+		return nil, err
+	}
+	end := state.End
+	if !state.hasEnd() {
+		slots, err := ownSlots(node).list(ctx, s, state.leastEnd())
+		if err == nil {
+			end, err = carried.end(ctx, s, node, state, slots, state.leastEnd())
+		}
 		if err != nil {
 			return nil, err
+		}
+	}
+	return carried.read(ctx, s, node, state, end)
+}
+
+// inspectLanes reads a node's batches in some lanes, without closing it there.
+func inspectLanes(ctx context.Context, s record.Store, node string, names []lane.Name) (carried, error) {
+	var lanes []lane.Closed
+	for _, name := range names {
+		view, err := viewLane(ctx, s, name.ID)
+		if err != nil {
+			return carried{}, err
 		}
 		cargo, err := view.unload(ctx, s, newCargo())
 		if err != nil {
-			return nil, err
+			return carried{}, err
 		}
 		lanes = append(lanes, cargo.of(node))
 	}
-	carried, end := gather(lanes), state.Value.End
-	if !state.Value.hasEnd() {
-		slots, err := ownSlots(node).list(ctx, s, state.Value.leastEnd())
-		if err == nil {
-			end, err = carried.end(ctx, s, node, state.Value, slots, state.Value.leastEnd())
-		}
-		if err != nil {
-			return nil, err
-		}
-	}
-	return carried.read(ctx, s, node, state.Value, end)
+	return gather(lanes), nil
 }

@@ -79,7 +79,7 @@ func (r *Relays) closeAll(ctx context.Context, node string, lanes []lane.Name, s
 // close asks the lane's own relay, which can spare the lane. Then it asks those that every other fencer
 // will ask too, so that a lane is read once however many nodes were lost with it.
 func (r *Relays) close(ctx context.Context, name lane.Name, node string, silent []string) (lane.Closed, error) {
-	order, tried := lane.CloseOrder{Lane: name.ID, Node: node}, slices.Clone(silent)
+	order, tried := lane.CloseOrder{Lane: name.ID, Node: node}, append(slices.Clone(silent), "") // A stand-in for a lost record names no relay.
 	for r.dial != nil {
 		// A zone's hosts are found silent one by one, so the choice may well change meanwhile.
 		left := slices.DeleteFunc(append([]string{name.Relay}, r.current()...), func(addr string) bool { return slices.Contains(tried, addr) })

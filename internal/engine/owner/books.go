@@ -255,7 +255,7 @@ func (b *books) checkQuota(grown int64, change *engine.Change) error {
 		quota += quota / 8
 	}
 	grown -= change.MigratedBytes
-	if quota > 0 && grown > 0 && b.storedBytes.Load()+grown > quota {
+	if quota > 0 && grown > 0 && !change.Repairs && b.storedBytes.Load()+grown > quota {
 		return engine.ErrFull
 	}
 	return nil

@@ -2,6 +2,7 @@ package owner
 
 import (
 	"bytes"
+	"context"
 	"errors"
 	"fmt"
 	"io"
@@ -50,8 +51,14 @@ func (w *wreckage) move() {
 	w.rest()
 }
 
-// add appends to a cell, or with "=" replaces it.
+// add is write, after which a second passes.
 func (w *wreckage) add(cell, text string) {
+	w.write(cell, text)
+	time.Sleep(time.Second)
+}
+
+// write appends to a cell, or with "=" replaces it.
+func (w *wreckage) write(cell, text string) {
 	txn := succeed(w.Begin(w.t.Context(), cell))
 	text, replaces := strings.CutPrefix(text, "=")
 	p := patch.Patch{Keep: txn.Info().Bytes}
@@ -62,7 +69,6 @@ func (w *wreckage) add(cell, text string) {
 		p.Extents = []patch.Extent{{Offset: p.Keep, Data: []byte(text)}}
 	}
 	succeed(0, succeed(txn.Commit(&engine.Change{Patch: p})).Wait(w.t.Context()))
-	time.Sleep(time.Second)
 }
 
 func (w *wreckage) pack() lease.Pack {
@@ -361,5 +367,19 @@ func TestARepairThatWasInterruptedShowsAndEndsOnTheSameNode(t *testing.T) {
 		}
 		w.repair("a")
 		w.want("a:kept")
+	})
+}
+
+func TestTheQuotaRefusesNoCommitOfARepair(t *testing.T) {
+	withWreckage(t, func(t *testing.T, w *wreckage) {
+		w.add("a", "full")
+		w.StoredBytes = 4
+		grow := func(ctx context.Context) error {
+			_, err := succeed(w.Begin(ctx, "a")).Commit(&engine.Change{Patch: patch.Patch{Keep: 4, Size: 100}})
+			return err
+		}
+		if ofApp, ofRepair := grow(t.Context()), grow(engine.ForRepair(t.Context())); !errors.Is(ofApp, engine.ErrFull) || ofRepair != nil {
+			t.Errorf("the app's commit gets %v, and the repair's %v", ofApp, ofRepair)
+		}
 	})
 }

@@ -189,6 +189,7 @@ func (t *txn) Commit(change *engine.Change) (engine.Proof, error) {
 		if err := wellFormed(change); err != nil {
 			return nil, err
 		}
+		change.Repairs = engine.IsRepair(t.ctx)
 		// A handler that was paused may have written what it learnt afterwards.
 		if err := t.books.Calendar.CatchUp(t.ctx); err != nil {
 			return nil, err

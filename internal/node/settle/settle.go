@@ -162,6 +162,7 @@ func inTurn[T any](ctx context.Context, s *sender, run func(*kernel.Call) (T, er
 		if !s.Preview && !s.forRepair && !s.settler.holds.Restores.HoldsFor(s.Restore) {
 			return none, hold.ErrRestoreOver
 		}
+		c.MarkIncidental() // A full fleet must be able to end a restore or a repair.
 		return run(c)
 	}})
 	switch {

@@ -71,6 +71,30 @@ func (v *salvager) findIn(table string, key []byte) (body []byte, found bool, _ 
 	return body, found, errors.Join(err, iter.Error(), iter.Close())
 }
 
+// keysBetween returns in order the keys of a span that any table can still list, in either copy. They may have been deleted since.
+func (v *salvager) keysBetween(from, to []byte) (keys [][]byte, _ error) {
+	for _, table := range v.tables {
+		for _, c := range []copyOf{firstCopy, secondCopy} {
+			reader, err := v.open(table.BackingSSTNum.String() + ".sst")
+			var iter sstable.Iterator
+			if err == nil {
+				iter, err = reader.NewIter(sstable.NoTransforms, nil, c.key(to), sstable.AssertNoBlobHandles)
+			}
+			if err == nil {
+				for kv := iter.SeekGE(c.key(from), 0); kv != nil; kv = iter.Next() {
+					keys = append(keys, bytes.Clone(kv.K.UserKey[len(c):]))
+				}
+				err = errors.Join(iter.Error(), iter.Close())
+			}
+			if err != nil && !isCorrupt(err) {
+				return nil, err
+			}
+		}
+	}
+	slices.SortFunc(keys, bytes.Compare)
+	return slices.CompactFunc(keys, bytes.Equal), nil
+}
+
 func (v *salvager) open(table string) (*sstable.Reader, error) {
 	if reader := v.readers[table]; reader != nil {
 		return reader, nil

@@ -18,8 +18,8 @@ var spaceNames = map[byte]string{lifeSpace: "history of starts", objectSpace: "o
 
 type entry struct{ key, value []byte }
 
-// DropUnreadable writes the index of a closed store afresh, without the spans of keys of which no copy can be read. If there are
-// any, it first asks confirm. A span goes from every table, since an older one may have values that the corrupt block had replaced.
+// DropUnreadable writes the index of a closed store afresh, without the keys of which no copy can be read. If there are any, it first
+// asks confirm, with the spans that they lie in. Such a key goes from every table, since an older one may have a value that the corrupt block had replaced.
 func DropUnreadable(fs vfs.FS, dir string, log *slog.Logger, confirm func(lost []wire.Span) bool) (err error) {
 	s := &Store{fs: fs, log: log}
 	s.mender.dir, s.mender.options = dir, indexOptions(fs, log, &s.mender)
@@ -53,7 +53,7 @@ func DropUnreadable(fs vfs.FS, dir string, log *slog.Logger, confirm func(lost [
 	})
 }
 
-// readAround returns in order the entries that can be read, but for the summary, and the spans between them that cannot.
+// readAround returns in order the entries that can be read, but for the summary, and the spans that may have had others.
 func (s *Store) readAround() (kept []entry, lost []wire.Span, _ error) {
 	for _, space := range mirroredSpaces[:len(mirroredSpaces)-1] {
 		for from := []byte{space}; from != nil; {
@@ -67,13 +67,41 @@ func (s *Store) readAround() (kept []entry, lost []wire.Span, _ error) {
 				return nil, nil, err
 			}
 			span := wire.Span{Of: spaceNames[space], From: string(from[1:])}
-			if from = nextReadable(from, s.canSeek); from != nil {
-				span.To = string(from[1:])
+			next, end := nextReadable(from, s.canSeek), []byte{space + 1}
+			if next != nil {
+				span.To, end = string(next[1:]), next
 			}
-			lost = append(lost, span)
+			survivors, err := s.survivors(from, end)
+			if err != nil {
+				return nil, nil, err
+			}
+			kept, lost, from = append(kept, survivors...), append(lost, span), next
 		}
 	}
 	return kept, lost, nil
+}
+
+// survivors returns in order the entries of a span that no scan can cross, but that can be read one by one. Such a read
+// does not need a corrupt block if a newer table has the key, or if the filter of the corrupt table rules the key out.
+func (s *Store) survivors(from, to []byte) (found []entry, _ error) {
+	tables, err := s.newSalvager()
+	if err != nil {
+		return nil, err
+	}
+	defer tables.close()
+	keys, err := tables.keysBetween(from, to)
+	if err != nil {
+		return nil, err
+	}
+	for _, key := range keys {
+		value, err := eitherCopy(s, func(c copyOf) ([]byte, error) { return fetch(s.db, c.key(key)) })
+		if err == nil {
+			found = append(found, entry{key, value})
+		} else if !isCorrupt(err) && !errors.Is(err, os.ErrNotExist) {
+			return nil, err
+		}
+	}
+	return found, nil
 }
 
 // canSeek reports whether some copy can tell which is the first entry from a key on.

@@ -49,7 +49,8 @@ func TestDroppingAnUnreadableSpanKeepsTheRestAndBringsNothingBack(t *testing.T) 
 			for i := range 200 {
 				key := fmt.Sprintf("k%03d", i)
 				want, exists := l.objects[key]
-				if slices.ContainsFunc(lost, func(s wire.Span) bool { return s.Of == "objects" && s.From <= key && (key < s.To || s.To == "") }) {
+				_, _, err := get(s, key)
+				if err != nil && slices.ContainsFunc(lost, func(s wire.Span) bool { return s.Of == "objects" && s.From <= key && (key < s.To || s.To == "") }) {
 					want, exists = nil, false
 				} else if exists {
 					kept++
@@ -59,7 +60,7 @@ func TestDroppingAnUnreadableSpanKeepsTheRestAndBringsNothingBack(t *testing.T) 
 				}
 			}
 			// A table has four blocks of entries. The last place is its footer, without which it has none.
-			if listed := len(testkit.Must(s.List(Query{Limit: 1000})).Objects); listed != kept || s.Summary().Objects != int64(kept) || mille < 1000 && kept < 130 {
+			if listed := len(testkit.Must(s.List(Query{Limit: 1000})).Objects); listed != kept || s.Summary().Objects != int64(kept) || mille < 1000 && kept < 175 {
 				t.Errorf("without %v, it has %d objects, lists %d and counts %d", lost, kept, listed, s.Summary().Objects)
 			}
 			if mille == 400 && (!s.Reached(l.reached) || !s.Revoked("revoked/")) {

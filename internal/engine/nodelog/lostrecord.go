@@ -169,7 +169,7 @@ func tenuresShownBy(ctx context.Context, s record.Store, node string, serves boo
 // tenures returns the last that the log has of each range. The holder gets the latest release that has committed.
 func (r *Remains) tenures(holder lease.Node) map[keyspace.Range]tenure {
 	for _, c := range r.commits {
-		holder.Release = max(holder.Release, c.Stamp.Release)
+		holder.Release = max(holder.Release, c.Release)
 	}
 	epochs, _ := r.Epochs() // A damaged log still shows these.
 	shown := map[keyspace.Range]tenure{}

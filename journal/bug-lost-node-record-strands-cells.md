@@ -29,7 +29,7 @@
 
 **What is left.**
 
-- If a giver's record and its heir's are both lost, the heir's loans are not found. Cells then go back further than their bytes require, as the repair's listing allows. With all twelve records lost, all 40 cells served again, and each had lost writes.
+- If a giver's record and its heir's are both lost, the heir's loans are not found. Cells then go back further than their bytes require, as the repair's listing allows. With all twelve records lost, all 40 cells served again, and each had lost writes. That took four minutes on an overloaded machine, and a second try had not ended by then.
 - If an heir never wrote and only the lost will named it, its release is unknown, so in mid-rollout its range may return to the earlier release.
 - This change of ownership has not been checked in `models/`.
 - **A lost lease is still beyond repair.** We designed its stand-in and did not build it. The listing of `packs/RANGE/` is not the lease's list. It also has uploads whose swap never landed, among them large commits that were refused, and the half of a split range

@@ -16,4 +16,4 @@ The two stores now have the same bytes. To serve is right in the first run and w
 
 None of these was built.
 
-**Test.** `TestKN3ALogsLostSlotsArePutBackOldestFirst`, which is expected to show it.
+**Test.** `TestKN3ALogsLostSlotsArePutBackOldestFirst`, which is expected to show it. One try on real processes, on an overloaded machine and with a pause of 30 s, lost nothing.

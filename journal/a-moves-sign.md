@@ -45,6 +45,6 @@ It beat three of our guesses:
 
 ## What is left
 
-- A cell that moved under 0.6.0 has a sign that says only that. If its fence is lost and no backup has it, the name serves again. Running its `cell move` once more fills the sign in.
+- A cell that moved under 0.6.0 has a sign that says only that. If its fence is lost and no backup has it, the name serves again. Running its `cell move` once more fills the sign in, [but for the move that brought a cell](bug-repair-purges-copy-of-older-move.md).
 - A program of 0.6.0 repairs by its old rule. It also cannot read the new sign, so its restore of a backup fails at a cell that has moved away since the upgrade.
 - A backup from before a move, and a store that goes back to before one, are byte for byte those of a fleet in which the move never happens. Nothing in them can tell. Going by the destination's newest backup would help only if one was made since, and would take away the only way back to a cell whose new fleet is lost.

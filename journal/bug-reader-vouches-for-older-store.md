@@ -12,6 +12,6 @@ Within 10 s the cluster served, and 40 of 40 cells lacked an acknowledged write.
 | Count any request that has a position. | Every Sluice process that was running before the restart has one, and the older copy may well have reached it. |
 | Count only a request with both a position and the mark. | A store with an empty roll waits for any witness, also a new one, which has no position. |
 
-**Cost.** A controller of 0.6.0 that starts beside a store of 0.7.0 which is waiting sends no mark, so it cannot vouch. That takes a restart of both in the middle of an upgrade, and upgrading the controller ends the wait. One that is running vouches as before.
+**Cost.** A controller of 0.6.0 that starts beside a store of 0.7.0 which is waiting sends no mark. [Its swap now counts instead](bug-store-waits-for-older-controller.md). One that is running vouches as before.
 
 **Test.** `TestNoReaderOfTheBucketVouchesForAnOlderStore` draws reads and listings of every key, by a reader with and without a position.

@@ -66,7 +66,9 @@ func (s *server) beginProbation(r roll, vouched bool) {
 func witnessOf(r *request) (witness string, isOwnCall bool) {
 	_, witness, _ = strings.Cut(r.key, wire.WitnessPrefix)
 	isMarked := r.Header[wire.WitnessHeader] != nil || r.Header[wire.NewWitnessHeader] != nil
-	return witness, isMarked && witness != "" && r.who == root
+	// A witness of version 0.6.0 marks nothing until its first swap has passed. Nobody else swaps its count.
+	isSwap := r.op == Put && r.Header.Get("If-Match") != ""
+	return witness, (isMarked || isSwap) && witness != "" && r.who == root
 }
 
 // hear is given each request whose position the store has reached.

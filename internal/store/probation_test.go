@@ -230,3 +230,21 @@ func TestNoReaderOfTheBucketVouchesForAnOlderStore(t *testing.T) {
 		})
 	}
 }
+
+// A witness of version 0.6.0 marks no request before its first swap has passed.
+func TestAnUnmarkedWitnessVouchesByItsSwapAndNobodyByPuttingItsObjectBack(t *testing.T) {
+	t.Parallel()
+	w := newWatched(t)
+	w.restart(w.server.Dir)
+	ctx, unmarked := t.Context(), storetest.Open(t, w.root)
+	putEach := func(condition func(etag string) bucket.Condition) {
+		for _, info := range testkit.Must(unmarked.List(ctx, wire.WitnessPrefix, "")) {
+			object := testkit.Must(unmarked.Get(ctx, info.Key))
+			_, _ = unmarked.Put(ctx, info.Key, object.Data, condition(object.ETag)) // It is refused while the store waits for another.
+		}
+	}
+	putEach(func(string) bucket.Condition { return always })
+	w.wantAwaited("a", "b")
+	putEach(func(etag string) bucket.Condition { return bucket.Condition{IfMatch: etag} })
+	wantError(t, "a write", w.write(unmarked), nil)
+}

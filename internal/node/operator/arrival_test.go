@@ -169,3 +169,38 @@ func TestAPurgeDoesNotWaitForTheAgeOfTheCellsEarlierFleet(t *testing.T) {
 		})
 	}
 }
+
+// overtakenEnd answers a Freeze with the state that another command leaves just after it, as a node does whose look is slow.
+type overtakenEnd struct {
+	MoveEnd
+	other func()
+}
+
+func (e overtakenEnd) Do(ctx context.Context, o cellmove.Order) (cellmove.State, error) {
+	state, err := e.MoveEnd.Do(ctx, o)
+	if o.Step != cellmove.Freeze || err != nil {
+		return state, err
+	}
+	e.other()
+	return e.Look(), nil
+}
+
+func TestAMoveGoesOnOnlyWithAFreezeForItsOwnNewPlace(t *testing.T) {
+	for _, next := range []string{"serves", "goes elsewhere"} {
+		t.Run(next, func(t *testing.T) {
+			InWorld(t, Counter(nil), func(t *testing.T, w *World) {
+				east, west := ends(w)
+				w.Expect(w.Request("a", "/"), "200 n=1.")
+				move := east.MoveTo(west)
+				move.From = overtakenEnd{east, func() {
+					if Check(cellmove.CallOff(t.Context(), east)); next != "serves" {
+						moveUntil(east, MoveEnd{World: w.Elsewhere(), Name: "north", Cell: "a"}, "leave")
+					}
+				}}
+				if err := move.Run(t.Context()); err == nil || east.Look().Fence.HasMoved() || !west.Look().IsBlank() {
+					t.Errorf("the move says %v, and the places have %+v and %+v", err, east.Look(), west.Look())
+				}
+			})
+		})
+	}
+}

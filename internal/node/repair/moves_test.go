@@ -73,6 +73,12 @@ func (s *site) hasCell() bool { return bytes.Contains(s.RawFile("a"), []byte("th
 
 func (s *site) serves() bool { return s.hasCell() && s.fence().Phase == "" }
 
+// signAs060 gives the cell the sign of version 0.6.0, which is only true.
+func (s *site) signAs060() {
+	key := fmt.Sprintf("fenced/%x", cellops.IDOf("a").Check)
+	Must(s.Store.Put(s.T.Context(), key, testkit.Must(record.Encode(1, true)), bucket.Condition{}))
+}
+
 func (s *site) backUp() {
 	ctx, began := s.T.Context(), time.Now()
 	image := Must(s.Kernel.Engine.Images(ctx, keyspace.Root, func(cellops.Info) bool { return true }))
@@ -292,8 +298,7 @@ func TestARepairKeepsAFenceThatWasOnlyInTheLostBytes(t *testing.T) {
 					finishPurges(east.World)
 					if time.Sleep(time.Second); how != "its sign" {
 						east.backUp()
-						key := fmt.Sprintf("fenced/%x", cellops.IDOf("a").Check)
-						Must(east.Store.Put(t.Context(), key, testkit.Must(record.Encode(1, true)), bucket.Condition{}))
+						east.signAs060()
 					}
 					east.damageAndRepair(9, losesIndex, east.backup)
 					east.Expect(east.Request("a", "/"), "410 the cell has moved to west")
@@ -316,4 +321,28 @@ func TestABackupOfACellThatHasLeftServesInNoOtherFleet(t *testing.T) {
 		}
 		Check(moveUntil(rescued, west, "", false))
 	})
+}
+
+// Version 0.6.0 has moved the cell, so the sign never learned which copy was opened.
+func TestARepairKeepsACopyThatWasOpenedBeforeItsSignWasFilledIn(t *testing.T) {
+	fillers := map[string]func(east, west *site){
+		"the same move":           func(east, west *site) { Check(moveUntil(east, west, "", false)) },
+		"a cancellation":          func(_, west *site) { Check(cellmove.CallOff(west.T.Context(), west)) },
+		"an unfinished move back": func(east, west *site) { _ = moveUntil(west, east, "send", false) },
+	}
+	for by, fill := range fillers {
+		t.Run(by, func(t *testing.T) {
+			inSites(t, func(t *testing.T, east, west *site) {
+				_ = moveUntil(east, west, "leave", false)
+				restart(west.World, func(string) {})
+				Check(moveUntil(east, west, "", false))
+				west.signAs060()
+				fill(east, west)
+				before := west.fence()
+				if west.damageAndRepair(1, true, nil); !west.hasCell() || !west.fence().Same(before) {
+					t.Errorf("the cell has its data: %t, and the fence %+v", west.hasCell(), west.fence())
+				}
+			})
+		})
+	}
 }

@@ -56,8 +56,9 @@ func (m Move) Run(ctx context.Context) error {
 		return UnfinishedError{err}
 	}
 	if here.Fence.Phase != Gone && there.Arrived != move {
-		return errors.New("the cell has left, but the new place has lost its copy or has damage there, so the old place keeps its data: " +
-			"mend that and run this again, or export the cell from the old place and end the move with --forget")
+		return errors.New("the cell has left, but the new place does not show that it has opened the copy, so the old place keeps its data: " +
+			"mend any damage there and run this again, or end the move with --forget. Before that, export the cell from the old place if the new one has lost it. " +
+			"If Sluice 0.6.0 opened the copy, the new place has the newer data")
 	}
 	if _, err := m.From.Do(ctx, Order{Step: Clear, Move: move, Arrived: there.Arrived}); err != nil {
 		return UnfinishedError{err}
@@ -97,6 +98,10 @@ func (m Move) begin(ctx context.Context, here, there State) (State, error) {
 	here, err := m.From.Do(ctx, Order{Step: Freeze, From: m.From.Place().ID, To: m.To.Place(), Turn: here.Turn})
 	if err != nil {
 		return here, m.retreat(ctx, err)
+	}
+	// The state is from after the Freeze, so another command may have ended that, and begun a move to a third place.
+	if f := here.Fence; f.Phase == Arriving || f.Other.ID != m.To.Place().ID {
+		return here, fmt.Errorf("%w: %s", errCalledOff, f)
 	}
 	return here, nil
 }

@@ -63,7 +63,7 @@ func SwapSign(ctx context.Context, fleet record.Store, cell string, old StoredSi
 
 // GiveUpArrival is for a cell that damage has left no trace of, not even its name.
 func GiveUpArrival(ctx context.Context, fleet record.Store, sign StoredSign) (err error) {
-	for sign.Value.Arrived != "" || sign.Value.Next != nil {
+	for sign.Value.Arrived != "" || sign.Value.Untold || sign.Value.Next != nil {
 		next, _ := sign.Value.Repaired(Remains{}, Remains{})
 		if sign, err = record.Swap(ctx, fleet, signKey(next.ID), sign, next); !errors.Is(err, record.ErrConflict) {
 			return err

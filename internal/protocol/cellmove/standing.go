@@ -10,6 +10,8 @@ type Standing struct {
 	Fence Fence `json:"fence,omitzero"`
 	// Arrived is the move whose copy was last opened here. It is empty once a repair has given that copy up.
 	Arrived string `json:"arrived,omitempty"`
+	// Untold says that a copy may have been opened here while the sign was Unknown, so that Arrived lacks its move.
+	Untold bool `json:"untold,omitempty"`
 	// Since is the cell's last state before a step replaced all of its data. That state and earlier ones never serve again.
 	Since damage.Age `json:"since,omitzero"`
 }
@@ -47,7 +49,7 @@ func (s Sign) Announcing(e Effect, last damage.Age) Sign {
 		next.Arrived = s.Fence.Move
 	}
 	if e.Purges || e.Fence.Phase == Arriving {
-		next.Since = last
+		next.Since, next.Untold = last, false
 	}
 	s.Next = &next
 	return s
@@ -57,6 +59,9 @@ func (s Sign) Announcing(e Effect, last damage.Age) Sign {
 func (s Sign) Settled(found Fence) Sign {
 	if s.Next != nil && s.Next.Fence.Same(found) {
 		s.Standing = *s.Next
+	}
+	if s.Unknown {
+		s.Untold = found.Phase != Arriving
 	}
 	s.Fence, s.Next, s.Unknown = found, nil, false
 	return s
@@ -83,11 +88,14 @@ func (s Sign) Repaired(left, taken Remains) (_ Sign, keeps bool) {
 	default:
 		s = s.Settled(s.Fence)
 	}
+	if s.Untold && taken.Fence.Phase == Arriving { // Any other copy has been purged.
+		s.Arrived = taken.Fence.Move
+	}
 	isStrayCopy := taken.Fence.Phase == Arriving && !taken.Fence.Same(s.Fence) && taken.Fence.Move != s.Arrived
 	if taken.Age != (damage.Age{}) && !s.Voids(taken.Age) && !isStrayCopy {
 		return s, s.Fence.Phase != Gone
 	}
-	if s.Arrived = ""; s.Fence.Phase == Arriving {
+	if s.Arrived, s.Untold = "", false; s.Fence.Phase == Arriving {
 		s.Fence = s.Fence.displaced()
 	}
 	return s, false

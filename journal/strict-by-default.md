@@ -13,6 +13,8 @@ A release's record has `strictReads` only where it is on, and old releases must 
 | The new leader turns it on in the next release's settings, once. | A rollback would turn it off again for all later deploys. And an `apply` that asks for it would see no change, and exit 0 with no release. |
 | The record keeps the file's wish, and each deploy follows that. | Chosen. The wish is absent in old records, which means strict. `env` and `secret` change only what they name. |
 
+At first an `apply` that did not name the key made a release too. A test of upgrades then stood at a manual stage, after a file that had only changed the number of nodes. Now only a file that names the key, or stops naming `false`, makes one.
+
 A rollback brings back its target's setting, and says so, since that lets it keep its nodes. The next deploy is strict again.
 
 The judge compares a handler's own time, without waits for the store or for other cells. So the first strict release is not taken for a slower one.

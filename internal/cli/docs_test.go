@@ -137,6 +137,7 @@ func TestTheReferenceIsComplete(t *testing.T) {
 	if stated.Rollout.Stages = nil; len(stated.Rollout.Checks) == 0 {
 		stated.Rollout.Checks = nil
 	}
+	stated.ReadsUnsaid = true
 	if defaults, _ := fleet.ParseFile([]byte("name: notes")); !reflect.DeepEqual(stated, defaults) {
 		t.Errorf("the defaults are\n%+v, and the page says\n%+v", defaults, stated)
 	}
@@ -144,7 +145,7 @@ func TestTheReferenceIsComplete(t *testing.T) {
 		for field := range sections[0].Fields() {
 			if field.Type.Kind() == reflect.Struct {
 				sections = append(sections, field.Type)
-			} else if !strings.Contains(whole, field.Tag.Get("yaml")+":") {
+			} else if key := field.Tag.Get("yaml"); key != "-" && !strings.Contains(whole, key+":") {
 				t.Errorf("the key %s is missing", field.Tag.Get("yaml"))
 			}
 		}

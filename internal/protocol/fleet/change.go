@@ -33,13 +33,21 @@ func (f Fleet) Apply(file File, id string, now time.Time) (Fleet, error) {
 		return f, err
 	}
 	f = f.withSpec(file.Spec)
-	f.LeaseReads = !file.StrictReads
 	config := f.Config
-	config.Limits, config.StrictReads, config.Routes = file.Limits, file.StrictReads, file.Routes
+	config.Limits, config.StrictReads, config.Routes = file.Limits, f.strictReadsBy(file), file.Routes
+	f.LeaseReads = !file.StrictReads
 	if file.Env != nil {
 		config.Env = file.Env
 	}
 	return f.reconfigure(config, "fleet file", now)
+}
+
+// strictReadsBy returns the setting that applying a file leaves.
+func (f Fleet) strictReadsBy(file File) bool {
+	if file.ReadsUnsaid && !f.LeaseReads && len(f.Releases) > 0 {
+		return f.Config.StrictReads
+	}
+	return file.StrictReads
 }
 
 // reconfigure releases the newest program again if config differs from what it runs with. If that is still

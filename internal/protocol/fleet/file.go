@@ -22,6 +22,8 @@ type File struct {
 	// StrictReads and Routes are as in Config.
 	StrictReads bool        `json:"strictReads,omitempty" yaml:"strictReads"`
 	Routes      paths.Table `json:"routes,omitempty" yaml:"routes"`
+	// ReadsUnsaid says that StrictReads is only the default. That makes no release of a fleet from an earlier version, which gets it with its next deploy.
+	ReadsUnsaid bool `json:"readsUnsaid,omitempty" yaml:"-"`
 	// Env replaces the fleet's environment settings, unless it is nil.
 	Env map[string]string `json:"env" yaml:"env"`
 }
@@ -37,6 +39,7 @@ func ParseFile(data []byte) (File, error) {
 	if err := lines.read(root, "", reflect.ValueOf(&file).Elem()); err != nil {
 		return File{}, err
 	}
+	file.ReadsUnsaid = lines["strictReads"] == 0
 	if len(file.Groups) == 0 {
 		file.Groups = nil
 	}
@@ -167,7 +170,7 @@ func (l keyLines) readMapping(node *yaml.Node, parent string, into reflect.Value
 func fieldsOf(section reflect.Value) map[string]reflect.Value {
 	fields := map[string]reflect.Value{}
 	for _, field := range reflect.VisibleFields(section.Type()) {
-		if name, _, _ := strings.Cut(field.Tag.Get("yaml"), ","); name != "" {
+		if name, _, _ := strings.Cut(field.Tag.Get("yaml"), ","); name != "" && name != "-" {
 			fields[name] = section.FieldByIndex(field.Index)
 		}
 	}

@@ -31,7 +31,7 @@ func asUTF16(text string) string {
 }
 
 func TestParseFileReadsEverySpelling(t *testing.T) {
-	want := File{Name: "notes", Spec: DefaultSpec(), Limits: DefaultLimits(), StrictReads: true}
+	want := File{Name: "notes", Spec: DefaultSpec(), Limits: DefaultLimits(), StrictReads: true, ReadsUnsaid: true}
 	want.Nodes = Nodes{4, 4}
 	for name, text := range map[string]string{
 		"smallest":         smallest,

@@ -26,7 +26,7 @@ func (f Fleet) ChangesBy(file File) []string {
 		changes = envChanges(f.Config.Env, file.Env)
 	}
 	present := File{Spec: f.Spec, Limits: f.Config.Limits, StrictReads: f.Config.StrictReads, Routes: f.Config.Routes}
-	wanted := File{Spec: file.Spec, Limits: file.Limits, StrictReads: file.StrictReads, Routes: file.Routes}
+	wanted := File{Spec: file.Spec, Limits: file.Limits, StrictReads: f.strictReadsBy(file), Routes: file.Routes}
 	changes = append(changes, keyChanges("", reflect.ValueOf(present), reflect.ValueOf(wanted))...)
 	if more := len(changes) - mostChanges; more > 1 {
 		changes = append(changes[:mostChanges], fmt.Sprintf("makes %d more changes", more))

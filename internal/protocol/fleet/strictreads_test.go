@@ -20,7 +20,14 @@ func TestEachDeployReadsStrictlyUnlessTheLastFileSaidOtherwise(t *testing.T) {
 			switch random.IntN(4) {
 			case 0:
 				line := []string{"", "strictReads: true", "strictReads: false"}[random.IntN(3)]
+				before, staysDefault := f.Newest().Number, line == "" && wanted
 				f, wanted = testkit.Must(f.Apply(mustParse(t, smallest+line), "id", noon)), line != "strictReads: false"
+				if staysDefault {
+					if f.Newest().Number != before {
+						t.Fatalf("seed %d: a file that changes nothing has made a release", seed)
+					}
+					continue
+				}
 			case 1:
 				f = f.Deploy(digest, "", Options{}, noon)
 			case 2:

@@ -22,6 +22,8 @@ Each value that differed was of one of these kinds. They are still taken, since 
 
 `$` was not in that check. It stays as it is, as the manual has always said, but a reference to another name of the same file is refused.
 
+A later tester (a model) found that `export KEY="$(cat key.pem)"` was still stored as that text. It is now refused, as backticks are there.
+
 **Cost.** Some files that were taken are now refused: an unquoted `#` or backslash, and any escape but `\n`. Single quotes mend most. One dependency is gone.
 
 **Tests.** `TestAValueThatToolsReadDifferentlyIsRefused` and `TestWrappedBase64NeverBecomesAName`.

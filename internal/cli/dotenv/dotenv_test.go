@@ -51,7 +51,7 @@ func TestAValueThatToolsReadDifferentlyIsRefused(t *testing.T) {
 		`B="hunter2\"x"`, `B="hunter2\\x"`, `B="hunter2\tx"`, `B="hunter2\$x"`, `B="hunter2\u00e9"`, `B="hunter2\\n"`, "B=\"hunter2\\\nx\"",
 		`B='hunter2\\x'`, `B='hunter2\'x'`, `B='hunter2'\''x'`, `B='hunter2'"'"'x'`, `B="hunter2" C="x"`, `B="hunter2"C=x`,
 		`B=$'hunter2'`, `B=hunter2\ x`, `B=hunter2"x"`, "B=hunter2\\\nC=x", "B=hunter2${A}", `B="hunter2$A"`,
-		"export B=hunter2 C=x", "export B=hunter2;", `export B="hunter2\n"`, "export B=~/hunter2",
+		"export B=hunter2 C=x", "export B=hunter2;", `export B="hunter2\n"`, "export B=~/hunter2", `export B="$(cat hunter2)"`,
 	} {
 		got, err := Parse([]byte("A=1\n"+line+"\n"), anything)
 		if err == nil || !strings.HasPrefix(err.Error(), "line 2: ") || strings.Contains(err.Error(), "hunter2") {

@@ -71,6 +71,8 @@ func readQuoted(text string, quote byte, forShell bool) (v value, rest, problem 
 		problem = differently + `they agree on no escape but \n` + useSingleQuotes
 	case quote == '"' && forShell && strings.ContainsAny(inside, "\\`"):
 		problem = differently + `a shell keeps \n, and runs what is in backticks` + useSingleQuotes
+	case quote == '"' && forShell && strings.Contains(inside, "$("):
+		problem = differently + "a shell runs the command after $(: write the value out, or put it in single quotes to keep it as it is"
 	case strings.Contains(inside, `\\`), strings.HasSuffix(inside, `\`):
 		problem = differently + "a backslash may escape another, or a quote: give it to `secret set` or `env set` instead"
 	case end == "":

@@ -23,7 +23,8 @@ var (
 	listed  = `(?:` + quotedName + `|` + regexp.QuoteMeta(purged) + `)`
 	mention = regexp.MustCompile(`\bcell(?:s such as)? ` + listed + `(?:, ` + listed + `)*`)
 	// series is as a check's answer quotes one: is 5 for errors{cell="NAME"}. The answer may have been cut anywhere.
-	series = regexp.MustCompile(`\bis \S+ for [^\s{]*\{(?:` + quotedName + `|[^"}])*(?:\}|(?s:.*))`)
+	// A monitor's own error or warning can quote series in any form, up to the text's end.
+	series = regexp.MustCompile(`\bis \S+ for [^\s{]*\{(?:` + quotedName + `|[^"}])*(?:\}|(?s:.*))|\b(?:Prometheus answered \d+|only part of its data): (?s:.*)`)
 	label  = regexp.MustCompile(quotedName + `|"(?s:.*)`)
 )
 

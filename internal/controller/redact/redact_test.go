@@ -28,6 +28,23 @@ func TestTheLabelsOfAChecksSeriesNameNoCellHoweverTheyAreCut(t *testing.T) {
 	}
 }
 
+func TestAMonitorsOwnWordsNameNoCellHoweverTheyAreCut(t *testing.T) {
+	const words = `found duplicate series for the match group {cell="marker"} on the right hand-side: [{cell="marker", node="a"}]`
+	var names Names
+	names.Add([]string{"marker"})
+	for _, start := range []string{"errors has no value: Prometheus answered 422: ", "errors has only part of its data: "} {
+		for length := range len(words) + 1 {
+			held := "release 2 is held: " + start + words[:length] + "…"
+			if told := NamelessText(held) + names.Text(held); strings.Contains(told, `"mar`) {
+				t.Errorf("%s became %s", held, told)
+			}
+		}
+		if got, want := names.Text(start+words), start+strings.ReplaceAll(words, `"marker"`, purged); got != want {
+			t.Errorf("after a purge it is %s", got)
+		}
+	}
+}
+
 func TestOnlyPurgedNamesLeaveEventsAndVerdicts(t *testing.T) {
 	long := strings.Repeat("marker\t\"é", 25)
 	var names Names

@@ -95,6 +95,8 @@ func (s *server) fittingMigrations(preview fleet.Fleet, seed seeds.Seed) (migrat
 		migrations = *seed.Migrations
 	} else if migrations, err = parent.SeedMigrations(); err != nil {
 		return migrations, err
+	} else if migrations.Displaced {
+		return migrations, fleet.ConflictError("an earlier Sluice has made the seed, and a --force has replaced a migration that its cells may have had: make the seed again")
 	}
 	return migrations, preview.CheckTakesSeed(migrations, parent)
 }

@@ -98,6 +98,17 @@ func (s *server) seedCell(ctx context.Context, c SeedingCell) (None, error) {
 	if err != nil {
 		return None{}, err
 	}
+	f, err := s.Controller.Fleet(c.Fleet)
+	if err != nil {
+		return None{}, err
+	}
+	migrations, err := f.SeedMigrations()
+	if err != nil {
+		return None{}, err
+	}
+	if c.Exactly = nil; migrations.Displaced {
+		c.Exactly = migrations.Scripts
+	}
 	return None{}, shelf.Add(ctx, c.Attempt, c.Cell, func() ([]byte, error) {
 		return atHolder(ctx, s, CellRef{c.Ref, c.Pin, cellops.Target{Cell: c.Cell}}, func(ctx context.Context, n cellops.Node) ([]byte, error) {
 			file, err := n.ExportScrubbed(ctx, c.Scrub)

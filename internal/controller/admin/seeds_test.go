@@ -39,6 +39,26 @@ func TestASeedRefusesACellWhoseNodeLacksAMigration(t *testing.T) {
 	}
 }
 
+func TestAfterAForcedMigrationNoNodeScrubsWithoutCheckingTheSchema(t *testing.T) {
+	w := newWorld(t)
+	seed, err := w.beginSeed(2)
+	w.must(err)
+	w.progress("notes", func(p *fleet.Progress, newest int) {
+		p.Migrations = p.Migrations.Admit(newest, migration.List{Scripts: []migration.Digest{1, 3}})
+	})
+	w.holdEverythingAt(func(rw http.ResponseWriter, r *http.Request) { // As a node of 0.6.0 does.
+		if r.URL.Path != cellops.SeedPath {
+			http.NotFound(rw, r)
+			return
+		}
+		_, _ = rw.Write(binary.BigEndian.AppendUint32(make([]byte, 60), 2))
+	})
+	_, err = SeedCell.Call(t.Context(), w.client, SeedingCell{seed, cellops.Scrub{Cell: "bob", Script: "SELECT 1"}})
+	if !strings.Contains(fmt.Sprint(err), "rebuild the app") {
+		t.Errorf("got %v", err)
+	}
+}
+
 func TestAPreviewWhoseMigrationsHavePartedFromTheSeedsGetsNoCellOfIt(t *testing.T) {
 	w := newWorld(t)
 	seed, err := w.beginSeed(2)

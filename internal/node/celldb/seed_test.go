@@ -30,7 +30,7 @@ func TestASeedHasNothingThatItsScriptHasRemoved(t *testing.T) {
 	seed := func(script string) (memory, error) {
 		var to memory
 		file := memory(slices.Clone(c.file))
-		_, err := p.ExportScrubbed(t.Context(), &file, int64(len(file)), migrations, script, &to)
+		_, err := p.ExportScrubbed(t.Context(), &file, int64(len(file)), ScrubRules{Migrations: migrations, Script: script}, &to)
 		return to, err
 	}
 	if file, err := seed(`SELECT 1`); err != nil || !bytes.Contains(file, []byte("qqsecret")) {
@@ -51,6 +51,30 @@ func TestASeedHasNothingThatItsScriptHasRemoved(t *testing.T) {
 		`-- Nothing.`, "-- Tokens.\rDELETE FROM sessions;", `SELECT 1; /* Tokens. DELETE FROM sessions;`} {
 		if _, err := seed(script); !errors.Is(err, ErrScrub) {
 			t.Errorf("%s: %v", script, err)
+		}
+	}
+}
+
+func TestAnExactSeedTakesOnlyACellThatHasHadItsOwnMigrations(t *testing.T) {
+	const notes, tags, drafts, later = `CREATE TABLE notes (text);`, `CREATE TABLE tags (tag);`, `CREATE TABLE drafts (text);`, `CREATE TABLE later (x);`
+	p, rules := newPool(t), ScrubRules{Migrations: []string{notes, tags, later}, Script: `SELECT 1`, Exact: true}
+	for _, c := range []struct {
+		had  []string
+		want error
+	}{
+		{[]string{notes}, nil},
+		{rules.Migrations, nil},
+		{[]string{notes, drafts}, ErrOtherSchema},
+		{[]string{notes, tags + drafts, later}, ErrOtherSchema},
+		{[]string{notes, `CREATE TABLE tags (tag, phone)`}, ErrOtherSchema},
+	} {
+		var source cell
+		if err := source.transact(p, func(s *Session) error { return s.Migrate(c.had) }); err != nil {
+			t.Fatal(err)
+		}
+		file := memory(slices.Clone(source.file))
+		if _, err := p.ExportScrubbed(t.Context(), &file, int64(len(file)), rules, new(memory)); !errors.Is(err, c.want) {
+			t.Errorf("after %q: got %v, want %v", c.had, err, c.want)
 		}
 	}
 }

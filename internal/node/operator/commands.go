@@ -60,6 +60,7 @@ func (op *Commands) Mount(mux *http.ServeMux) {
 	rpc.Handle(mux, cellops.HistoryPath, op.cellHistory)
 	command.MountStream(mux, cellops.ExportPath, op.Export)
 	rpc.HandleStream(mux, cellops.SeedPath, op.exportScrubbed)
+	rpc.HandleStream(mux, cellops.ExactSeedPath, op.exportScrubbed)
 	command.MountStream(mux, cellops.ImportPath, op.ImportFile)
 	op.Mover.mount(mux)
 }

@@ -7,6 +7,8 @@ type Applied struct {
 	Count int `json:"count"`
 	// Scripts has up to MaxCompared of them.
 	Scripts []Digest `json:"scripts,omitempty"`
+	// Displaced says that a --force has put one of them in the place of another. A file's count then does not tell which it has had.
+	Displaced bool `json:"-"`
 }
 
 // Equal reports whether both name the same migrations.
@@ -20,6 +22,7 @@ func (l Ledger) AppliedBy(release, count int) Applied {
 	for _, e := range l[:min(count, len(l))] {
 		versions := e.versions()
 		applied.Scripts = append(applied.Scripts, versions[max(versionOf(versions, release), 0)].Script)
+		applied.Displaced = applied.Displaced || e.Displaced > 0
 	}
 	return applied
 }

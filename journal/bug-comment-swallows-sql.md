@@ -13,6 +13,6 @@
 
 No rule can find a bare marker that stands too early between two statements: that is what a Down part looks like.
 
-**Cost.** A new migration whose statements are all commented out needs a `SELECT 1`.
+**Cost.** A new migration whose statements are all commented out [must lose them](bug-preview-refuses-its-parents-migration.md), or have a `SELECT 1`.
 
 **Test.** `TestNoScriptPassesWithAStatementThatWouldNotRun`, `TestAMigrationThatHidesNothingOrHasRunIsNotRefused` and `TestASeedHasNothingThatItsScriptHasRemoved`.

@@ -106,6 +106,10 @@ func TestANewFleetTakesNoDataThatLacksAMigrationWithoutAnEnd(t *testing.T) {
 
 	wantRefusal(t, c, "migration 2 drops", "cell", "import", "other", "ada", dir+"/ada.db", "--force")
 	wantRefusal(t, c, "migration 2 drops", "backup", "restore", "other", dir+"/backups")
+
+	c.Run("deploy", "other", notesWith(t, ""), "--wait")
+	c.Run("cell", "import", "other", "ada", dir+"/ada.db")
+	wantRefusal(t, c, "migration 2 drops", "deploy", "other", notesWith(t, update), "--wait")
 }
 
 // --force stands in for Sluice 0.4.0, which took the second migration without a word.

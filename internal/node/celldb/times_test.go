@@ -242,3 +242,46 @@ func TestNoPrintedConversionHarmsARow(t *testing.T) {
 		t.Errorf("two forms of one time: %s", got)
 	}
 }
+
+// Each index is as the app's own update of the times leaves it, and no other table is written.
+func TestAConversionKeepsEachFullTextIndexAsItsTriggersWould(t *testing.T) {
+	const (
+		posts  = `CREATE TABLE posts (id INTEGER PRIMARY KEY, title, "begin" DATETIME, draft); CREATE TABLE audit (line); CREATE TABLE logins ("begin" DATETIME);`
+		remove = `INSERT INTO f (f, rowid, title, "begin") SELECT 'delete', old.id, old.title, old.begin WHERE NOT old.draft;`
+		add    = `INSERT OR REPLACE INTO "F" (rowid, title, "begin") SELECT new.id, new.title || ';', new.begin WHERE NOT new.draft;`
+		audit  = ` /* ; END */ INSERT INTO audit VALUES (CASE WHEN new.draft THEN new.begin END);`
+		found  = `SELECT (SELECT group_concat(term || doc) FROM terms), (SELECT count(*) FROM audit) AS n`
+	)
+	p := newPool(t)
+	for name, parts := range map[string][2]string{
+		"external":    {`, content=posts, content_rowid=id`, `CREATE TRIGGER u AFTER UPDATE ON posts BEGIN ` + remove + audit + add + ` END`},
+		"unindexed":   {` UNINDEXED, content=posts, content_rowid=id`, `CREATE TRIGGER u AFTER UPDATE ON posts BEGIN ` + audit + remove + add + ` END`},
+		"contentless": {`, content=''`, `CREATE TRIGGER "a b" UPDATE OF begin ON Posts WHEN new.begin > '' AND new.begin NOT NULL BEGIN ` + remove + add + audit + ` END`},
+		"replacing":   {``, `CREATE TRIGGER u AFTER UPDATE ON posts BEGIN ` + add + audit + ` END`},
+		"in order":    {``, `CREATE TRIGGER second AFTER UPDATE ON posts BEGIN ` + add + ` END; CREATE TRIGGER first AFTER UPDATE ON posts BEGIN DELETE FROM f WHERE rowid = old.id; END`},
+	} {
+		filled := func() *cell {
+			c := &cell{migrations: []string{posts + `CREATE VIRTUAL TABLE f USING fts5(title, "begin"` + parts[0] + `); CREATE VIRTUAL TABLE terms USING fts5vocab(f, instance);
+				CREATE TRIGGER i AFTER INSERT ON posts BEGIN ` + add + ` END; ` + parts[1]}}
+			c.run(p, `INSERT INTO posts VALUES (1, 'public', '2020-12-31T23:00:00-02:00', 0), (2, 'secret', '2020-01-01T00:00:00Z', 1)`, `INSERT INTO logins VALUES ('2020-01-01T00:00:00Z')`)
+			return c
+		}
+		byApp, byMigration, byOperator := filled(), filled(), filled()
+		const conversion = `UPDATE posts SET "begin" = sluice_time("begin")`
+		byApp.run(p, conversion, `DELETE FROM audit`)
+		byMigration.migrations = append(byMigration.migrations, testkit.Must(p.TimeConversions(t.Context(), byMigration.migrations)))
+		testkit.Must(0, byOperator.transact(p, func(s *Session) error {
+			_, err := s.Exec(t.Context(), conversion)
+			return err
+		}))
+		want := byApp.run(p, found)
+		if !strings.Contains(want, "public") || strings.Contains(want, "secret") {
+			t.Fatalf("%s: the app leaves %s", name, want)
+		}
+		for _, c := range []*cell{byMigration, byOperator} {
+			if got := c.run(p, found); got != want {
+				t.Errorf("%s: got %s, want %s", name, got, want)
+			}
+		}
+	}
+}

@@ -16,13 +16,13 @@ import (
 // These types, of sqlite3.JSON and sqlite3.Pointer, cannot be named. Each has one field.
 var jsonType, pointerType = reflect.TypeOf(sqlite3.JSON(nil)), reflect.TypeOf(sqlite3.Pointer(nil))
 
-// checkArgument keeps database/sql from converting, or refusing, what is the library's own.
-func checkArgument(value any) error {
+// convertArgument is the default of database/sql, but leaves what is the library's own as it is.
+func convertArgument(value any) (any, error) {
 	switch reflect.TypeOf(value) {
 	case jsonType, pointerType, reflect.TypeFor[sqlite3.ZeroBlob]():
-		return nil
+		return value, nil
 	default:
-		return driver.ErrSkip
+		return driver.DefaultParameterConverter.ConvertValue(value)
 	}
 }
 

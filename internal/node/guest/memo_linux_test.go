@@ -139,12 +139,13 @@ func TestNoMemoKeepsTheChangeOfAStatementThatFailed(t *testing.T) {
 		const builder = { execute() {}, then: (resolve, reject) => (async () => insert())().then(resolve, reject) };
 		try {
 			if (path === "plain") { held.n += 500; insert(); }
+			if (path === "argument") { held.n += 500; cell.sql.run("INSERT INTO other (rowid) VALUES (?)", undefined); }
 			if (path.startsWith("builder")) await cell.transactionSync(() => { held.n += 500; return builder; });
 		} catch {
 			if (path !== "builder-and-write") return new Response(null, { status: 409 });
 		}
 		add(cell, held);`, func(_ *testing.T, r *rig) {
-		for cell, status := range map[string]string{"plain": "409", "builder": "409", "builder-and-write": "500"} {
+		for cell, status := range map[string]string{"plain": "409", "argument": "409", "builder": "409", "builder-and-write": "500"} {
 			r.Expect(r.call(cell, "add", ""), "200 1")
 			r.Expect(r.call(cell, cell, ""), status)
 			r.Expect(r.call(cell, "add", ""), "200 2")

@@ -4,10 +4,11 @@ import "slices"
 
 // Conversion is a statement that only changes the form in which some columns store their times.
 type Conversion struct {
-	// Columns has their names in lower case.
+	// Table and Columns are names in lower case.
+	Table   string
 	Columns []string
-	// Statement fails if two rows come to have one key, whatever their table says to do about a conflict.
-	Statement string
+	// Aborting is the statement in a form that fails if two rows come to have one key, whatever their table says to do about a conflict.
+	Aborting string
 }
 
 // ConversionOf reports whether a statement is an UPDATE that sets each of its columns to sluice_time of that column.
@@ -16,7 +17,7 @@ func ConversionOf(statement string) (c Conversion, ok bool) {
 	if p.take("update") == "" {
 		return c, false
 	}
-	if p.name(); p.take("set") == "" {
+	if c.Table = plain(p.name()); p.take("set") == "" {
 		return c, false
 	}
 	for more := true; more; more = p.take(",") != "" {
@@ -34,6 +35,6 @@ func ConversionOf(statement string) (c Conversion, ok bool) {
 	}
 	all := token.FindAllStringIndex(statement, -1)
 	verb := all[slices.IndexFunc(all, func(at []int) bool { return plain(statement[at[0]:at[1]]) == "update" })]
-	c.Statement = "UPDATE OR ABORT " + statement[verb[1]:]
+	c.Aborting = "UPDATE OR ABORT " + statement[verb[1]:]
 	return c, p.take("where", ";") != ""
 }

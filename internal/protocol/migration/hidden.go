@@ -35,9 +35,9 @@ func swallowing(comment string) string {
 	case strings.HasPrefix(comment, "--"):
 		return ""
 	case !strings.HasSuffix(comment[len("/*"):], "*/"):
-		return "is never closed, so it takes in all that follows: end it with */"
+		return "is never closed, so it takes in all that follows: end it with */, on the last line if another fleet has had it as it is"
 	case reopened().MatchString(comment):
-		return "goes on through a statement, to the end of a later comment: end it with */"
+		return "goes on through a statement, to the end of a later comment: end it with */, or delete it whole if another fleet has had it as it is"
 	}
 	return ""
 }
@@ -70,7 +70,7 @@ func (r *upReader) noteHidden(token string) {
 func (r *upReader) flaw() error {
 	if r.hidden == nil && r.skipsStatement && !doesSomething(r.up.String()) {
 		return errors.New("all of its SQL is in a comment or after the marker of its Down part, so none would run: " +
-			"put the marker after the SQL that is to run, or write `SELECT 1;` before it if none is")
+			"put the marker after the SQL that is to run. If none is, or if another fleet has had this migration, delete that SQL")
 	}
 	return r.hidden
 }

@@ -102,3 +102,21 @@ func TestOnlyAStatementThatKeepsEachTimeIsAConversion(t *testing.T) {
 		}
 	}
 }
+
+// A preview, like any new fleet, judges all of its parent's migrations anew.
+func TestARefusalAdvisesAnEditThatSuitsAFleetWhichHasHadTheMigration(t *testing.T) {
+	for _, c := range []struct{ had, advice, edited string }{
+		{"-- Reverted: DROP TABLE t;", "delete that SQL", "-- Reverted."},
+		{"-- migrate:down\nUPDATE t SET v = 1;", "delete that SQL", "-- migrate:down"},
+		{"CREATE TABLE t (v); /* Why.\nCREATE TABLE u (v);", "on the last line", "CREATE TABLE t (v); /* Why.\nCREATE TABLE u (v); */"},
+		{"/* Why.\nCREATE TABLE u (v); /* More. */ CREATE TABLE t (v);", "delete it whole", "CREATE TABLE t (v);"},
+	} {
+		if why := objectionTo(nil, c.had); !strings.Contains(why, c.advice) {
+			t.Errorf("%q: %s", c.had, why)
+		}
+		_, list, _ := Read([]string{c.had})
+		if why := objectionTo(nil, c.edited) + objectionTo(Ledger{}.With(1, list), c.edited); why != "" {
+			t.Errorf("%q: %s", c.edited, why)
+		}
+	}
+}

@@ -1,10 +1,27 @@
 import { SluiceError } from "../error.js";
 import type { Changes, Cursor, Row, Sql, SqlArguments, SqlValue } from "../index.js";
+import { noteFailure } from "./memos.js";
 import type { Run } from "./run.js";
-import { Type, type Reader } from "./wire.js";
+import { Type, type Reader, type Writer } from "./wire.js";
 
 function isNamed(argument: unknown): argument is Record<string, unknown> {
   return typeof argument === "object" && argument !== null && [Object.prototype, null].includes(Object.getPrototypeOf(argument) as object | null);
+}
+
+function addArguments(frame: Writer, args: SqlArguments): void {
+  const [first] = args;
+  if (args.length === 1 && isNamed(first)) {
+    const named = Object.entries(first);
+    frame.uint(named.length);
+    for (const [name, value] of named) {
+      frame.text(name).value(value);
+    }
+  } else {
+    frame.uint(args.length);
+    for (const value of args) {
+      frame.text("").value(value);
+    }
+  }
 }
 
 function isScriptRefused(error: unknown): boolean {
@@ -30,18 +47,11 @@ class Statement {
       .text(query)
       .flag(wanted === "first row")
       .flag(wanted === "changes");
-    const [first] = args;
-    if (args.length === 1 && isNamed(first)) {
-      const named = Object.entries(first);
-      frame.uint(named.length);
-      for (const [name, value] of named) {
-        frame.text(name).value(value);
-      }
-    } else {
-      frame.uint(args.length);
-      for (const value of args) {
-        frame.text("").value(value);
-      }
+    try {
+      addArguments(frame, args);
+    } catch (error) {
+      noteFailure(run);
+      throw error;
     }
     const reply = run.call(frame, (refusal, error) => {
       if (!isScriptRefused(error)) {

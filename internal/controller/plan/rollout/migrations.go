@@ -58,12 +58,21 @@ func Objection(f *diagnose.Fleet, ledger migration.Ledger, release fleet.Release
 	objection, settled = ledger.Objection(list)
 	mayHaveData := len(ledger) > 0 || f.Record.Progress.LastCompleted() != 0 || f.Holders.Any(func(h *node) bool { return h.Release != release.Number })
 	if objection == "" && mayHaveData {
-		objection = ledger.Unended(list)
+		objection = ranOnAllData(f, ledger, release).Unended(list)
 	}
 	if objection == "" && settled && mayHaveData && isNewProgram(f, release) {
 		objection, settled = oldDamage(f, ledger, list)
 	}
 	return objection, settled || objection != ""
+}
+
+// ranOnAllData leaves out, for a new program, the migrations that the serving one lacks. Data may have come without them since, as by an import.
+func ranOnAllData(f *diagnose.Fleet, ledger migration.Ledger, release fleet.Release) migration.Ledger {
+	progress := f.Record.Progress
+	if count, saved := progress.MigrationCounts[progress.LastCompleted()]; saved && isNewProgram(f, release) {
+		return ledger[:min(count, len(ledger))]
+	}
+	return ledger
 }
 
 // isNewProgram is false for a rollback, and for a program that has cells, as when only its settings change.

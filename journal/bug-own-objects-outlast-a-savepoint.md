@@ -17,6 +17,7 @@ A node does not know what that number should be. So whatever refuses the first h
 | refuse every 2xx after such an undo, unless `ForgetAll` was called | It mends the script's first half, and breaks each handler that catches a duplicate and answers 200. The remedy would be to call `ForgetAll`, after which the same 510 is answered. |
 | also remove `ForgetAll` | No handler with a memo could catch a failed transaction. The same handler without a memo would stay wrong. |
 | zero the value at the undo | The handler answers 0, which is as wrong. |
+| have the library copy each memo at a savepoint, and compare it after an undo | A second reader (a model) noted that this does tell the two handlers apart. But one that has put the 510 in a variable of its own, and then subtracts, passes the comparison and is still wrong. |
 
 ## DATA4: a queued line that a savepoint undoes
 

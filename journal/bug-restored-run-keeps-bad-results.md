@@ -17,4 +17,7 @@
 
 **Cost.** A leg's start can split a step of the history in two. Legs that a program of 0.6.0 began have no mark, so their results stay as before.
 
+**What remains.** Nodes decide how far a cell goes back, so after a rollback to a Go program of 0.6.0 the marks are ignored. A tester (a model) showed that, and the manual has the way around it.
+The leader cannot decide in their place: such a node's history gives times to the second, and no positions. A mark that 0.6.0 reads as a write would have it take every cell in which a run only did steps.
+
 **Tests.** `TestNoLegOfTheReleaseStaysUnnamed` checks decisions against a model. `TestARestoreToBeforeAReleaseLeavesNoneOfItsResults` runs on engines.

@@ -10,7 +10,7 @@ func (t *Trial) Baseline() *fleet.Baseline {
 	if t.BaselineLost() {
 		return &fleet.Baseline{Release: t.Old, Lost: true}
 	}
-	saved := &fleet.Baseline{Release: t.Old, Migrations: t.oldMigrations, Scripts: t.oldScripts, ShortOfMemory: t.swollen, WarmUp: t.warmUp.usual}
+	saved := &fleet.Baseline{Release: t.Old, Migrations: t.oldMigrations, Scripts: t.oldScripts, ShortOfMemory: t.swollen, WarmUp: t.warmUp.usual, OmitsSteps: t.oldOmitsSteps}
 	if cost, known := t.oldCost(); known {
 		saved.CallCost, saved.RequestEvery = rounded(cost), t.demand.interval()
 	}
@@ -41,6 +41,7 @@ func (t *Trial) Inherit(saved *fleet.Baseline) {
 	}
 	t.oldMigrations, t.oldScripts, t.swollen = saved.Migrations, saved.Scripts, saved.ShortOfMemory
 	t.overload.inherited, t.warmUp.usual = saved.CallCost.Seconds(), saved.WarmUp
+	t.oldOmitsSteps = saved.OmitsSteps
 	t.demand.inherit(saved.RequestEvery)
 	for _, series := range saved.Series {
 		l := t.line(series.Key)

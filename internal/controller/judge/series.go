@@ -28,7 +28,7 @@ func (c Case) series(limits fleet.Thresholds) (worst Finding) {
 	// Routes come first, so that of two equal findings the one that names a route stands.
 	for i := range t.lines {
 		l := t.lines[(i+int(evidence.Works))%len(t.lines)]
-		if l.key.Work == evidence.Migrations || l.key.Work == evidence.Invariants || l.all.Calls == 0 {
+		if l.key.Work == evidence.Migrations || l.key.Work == evidence.Invariants || l.all.Calls == 0 || t.lacksStandard(l) {
 			continue
 		}
 		// A rollback delivers what the release that it undoes has sent.

@@ -36,6 +36,8 @@ type Trial struct {
 	oldScripts, newScripts []migration.Digest
 	// oldSeen says that a node of the old release has given evidence.
 	oldSeen bool
+	// oldOmitsSteps says that some of its nodes do not count the steps of runs.
+	oldOmitsSteps bool
 	// noneInherited says that an earlier leader began the trial, and saved no baseline.
 	noneInherited bool
 	// resumedGrowths is what earlier leaders saw of nodes' memory.
@@ -154,6 +156,7 @@ func (t *Trial) Add(node string, release int, r *control.Report, now time.Durati
 			t.oldFrom = now
 		}
 		t.oldSeen, t.oldMigrations, t.oldScripts = true, r.Evidence.Migrations, r.Migrations.Scripts
+		t.oldOmitsSteps = t.oldOmitsSteps || r.Protocol == lastProtocolWithoutSteps
 		t.swollen = t.swollen || s.memory.finding(node).Outcome == Bad
 	} else {
 		t.newScripts, series = r.Migrations.Scripts, t.whileYoung(s, series)

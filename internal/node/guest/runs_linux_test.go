@@ -35,6 +35,8 @@ const runs = {
 	typoOfAClass() { throw new (class extends TypeError { name = "Invalid"; })("no"); },
 	quotedTypo() { throw new Error("TypeError: quoted"); },
 	typoInAStep: (run) => run.step("a", (step) => step.nothing()),
+	typoInTheFirst: (run) => Promise.all([run.step("a", (step) => step.nothing()), run.step("b", () => 1)]),
+	async typoSettled(run) { await Promise.allSettled([run.step("a", (step) => step.nothing()), run.step("b", () => 1)]); },
 	async typoCaught(run) {
 		await run.step("a", (step) => step.nothing()).catch(() => {});
 		await run.sleep("b", 1);
@@ -44,6 +46,9 @@ const runs = {
 	unhandled: (run) => run.step("a", () => new Promise(() => void Promise.reject(new Error("lost")))),
 	race: (run) => Promise.race([run.sleep("a", 1).then(() => 1), run.waitFor("b")]).catch(() => {}),
 	lateRace: (run) => Promise.any(["a", "b"].map((name) => run.step(name, () => 1).then(() => run.waitFor(name)))),
+	timerRace: (run) => Promise.race([run.waitFor("a"), new Promise((resolve) => setTimeout(resolve, 60_000))]),
+	slowEntrants: (run) => Promise.race(["a", "b"].map(async (name) => run.waitFor(await name))),
+	abortable: (run) => Promise.race([run.step("a", () => 1).then(() => run.sleep("b", 1)), new Promise(() => {})]),
 	async noRace(run) {
 		await Promise.race([run.step("a", () => Promise.race([1, 2])), run.step("b", () => 1)]);
 		await Promise.all([run.sleep("c", 1), run.sleep("d", 1)]);
@@ -90,6 +95,7 @@ func TestHowRunsEndInAGuest(t *testing.T) {
 			"values": "done 5", "beside": "done 4", "throws": "failed 0 on purpose", "typo": "stuck 0", "typoInside": "stuck 0", "unsavable": "failed 1 SluiceError: () => 1 could not be cloned",
 			"typoOfNodes": "stuck 0", "typoOfAClass": "stuck 0", "quotedTypo": "failed 0", "typoInAStep": `stuck 0 step "a"`, "typoCaught": "done 3", "offline": "failed 1",
 			"unhandled": `stuck 0 run "unhandled" keeps being lost`, "race": "stuck 0", "lateRace": "stuck 1", "noRace": "done 4", "writesBeside": "failed 1 a replay would drop",
+			"typoInTheFirst": `stuck 0 step "a"`, "typoSettled": "done 2", "timerRace": "stuck 0", "slowEntrants": "stuck 0", "abortable": "done 2",
 		} {
 			r.Expect(r.Request(cell, "/start"), "200")
 			awaitRun(cell, want)

@@ -59,15 +59,15 @@ func Start(c *kernel.Call, id, function string, input []byte) error {
 		if isLive(earlier) {
 			return app.ErrRunExists
 		}
-		inherited, err := signalsToInherit(c, earlier)
+		r := rundb.Run{ID: id, Function: function, State: rundb.Running, Due: now(c), Nonce: rand.Text(), JournalBytes: int64(len(input)), LastChunk: earlier.LastChunk}
+		r.NumberChunksFrom(c.Calendar.ForTimers())
+		inherited, err := succeed(c, earlier, r)
 		if err == nil && earlier.Number != 0 {
 			err = table.Remove(earlier)
 		}
 		if err != nil {
 			return err
 		}
-		r := rundb.Run{ID: id, Function: function, State: rundb.Running, Due: now(c), Nonce: rand.Text(), JournalBytes: int64(len(input)), LastChunk: earlier.LastChunk}
-		r.NumberChunksFrom(c.Calendar.ForTimers())
 		if r, err = table.Add(r); err != nil {
 			return err
 		}

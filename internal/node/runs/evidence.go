@@ -51,7 +51,7 @@ func (l *leg) countStep(c *kernel.Call, entry rundb.Item) {
 	if !l.line.IsWanted() { // The step may have failed only because it was aborted.
 		return
 	}
-	call := evidence.Call{Work: evidence.Tasks, Route: "Step of " + l.run.Function}
+	call := evidence.Call{Work: evidence.Tasks, Route: evidence.StepsOf(l.run.Function)}
 	if entry.Failed { // The error's text may have a user's data.
 		call.Ending, call.Line = evidence.Failure, fmt.Sprintf("step %q failed", entry.Name)
 		c.Complain("a step failed", errors.New(string(entry.Data)), "run", l.run.ID, "step", entry.Name)

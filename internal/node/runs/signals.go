@@ -71,11 +71,14 @@ type starter struct {
 	started []string
 }
 
-// signalsToInherit returns the signals of a run that has ended, if its own transaction is starting the next run of its id.
+// succeed has the next run of an id take the place of the one that has ended, if that one's own transaction starts it. It returns the signals that were left.
 // Any other run of that id is a new job, which an approval that was meant for the last must not reach.
-func signalsToInherit(c *kernel.Call, ended rundb.Run) ([]rundb.Item, error) {
+func succeed(c *kernel.Call, ended, next rundb.Run) ([]rundb.Item, error) {
 	if own := kernel.StateIfAny[starter](c); own == nil || own.ID != ended.ID {
 		return nil, nil
+	}
+	if err := rundb.Of(c.DB).ReplaceSuccessor(ended, next); err != nil {
+		return nil, err
 	}
 	return rundb.Of(c.DB).From(ended, rundb.Signals, 0)
 }
@@ -108,7 +111,7 @@ func chooseSuccessor(c *kernel.Call) error {
 		}
 	}
 	if successor.Number != 0 {
-		err = cmp.Or(table.Clear(r, rundb.Successor), table.Append(r, rundb.Successor, rundb.Item{Name: successor.ID}))
+		err = cmp.Or(table.Clear(r, rundb.Successor), table.Append(r, rundb.Successor, rundb.Item{Name: successor.ID, Data: []byte(successor.Nonce)}))
 	}
 	if err != nil || isLive(r) {
 		return err
@@ -147,8 +150,10 @@ func heirOf(table rundb.Table, r rundb.Run) (rundb.Run, error) {
 		if len(successor) == 0 || err != nil {
 			return rundb.Run{}, err
 		}
-		if r, err = table.Find(successor[0].Name); isLive(r) || err != nil {
-			return r, err
+		if r, err = table.Find(successor[0].Name); r.Nonce != string(successor[0].Data) || err != nil { // Its id may have gone to a new job.
+			return rundb.Run{}, err
+		} else if isLive(r) {
+			return r, nil
 		}
 	}
 	return rundb.Run{}, nil

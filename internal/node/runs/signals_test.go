@@ -102,6 +102,50 @@ func TestANewJobGetsNoSignalOfTheLast(t *testing.T) {
 	})
 }
 
+// The first run outlasts its successor, whose id then goes to its own successor or to a new job.
+func TestALeftSignalFollowsTheSuccessorAndNotItsID(t *testing.T) {
+	for heir, want := range map[string]string{"successor": "yes@1", "job": ""} {
+		t.Run(heir, func(t *testing.T) {
+			app := agent(func(ctx context.Context, run *sluice.Run, role []byte) error {
+				handOver := func(next string) error {
+					_, err := run.Transact(ctx, "again", func(ctx context.Context) ([]byte, error) {
+						return nil, cmp.Or(sluice.CancelRun(ctx, "next"), sluice.StartRun(ctx, "next", "agent", []byte(next)))
+					})
+					return err
+				}
+				switch {
+				case string(role) == "first":
+					return cmp.Or(handOver("second"), run.Sleep(ctx, "nap", 10*time.Second))
+				case string(role) == "second" && heir == "successor":
+					return handOver("last")
+				case string(role) == "second":
+					return nil
+				}
+				text, err := run.WaitFor(ctx, "go", 0)
+				if err != nil {
+					return err
+				}
+				return note(ctx, run, string(text))
+			})
+			others := app.Handler
+			app.Handler = http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+				if r.URL.Path != "/job" {
+					others.ServeHTTP(w, r)
+				} else if heir == "job" {
+					Check(sluice.StartRun(r.Context(), "next", "agent", nil))
+				}
+			})
+			InWorld(t, app, func(_ *testing.T, w *World) {
+				start(w, "first")
+				time.Sleep(time.Second)
+				post(w, "/signal", "yes", "200")
+				post(w, "/job", "", "200")
+				w.ExpectLog(time.Minute, "x", want)
+			})
+		})
+	}
+}
+
 // A run that is held wakes as late as anyone likes.
 func TestAWaitTakesNoSignalThatCameAfterItsDeadline(t *testing.T) {
 	for after, want := range map[time.Duration]string{time.Second: "yes@1 late@1", time.Minute: "late@1 yes@1"} {

@@ -48,6 +48,14 @@ func (k Key) String() string {
 	return k.Work.String() + " in " + k.Route
 }
 
+const stepsPrefix = "Step of "
+
+// StepsOf returns the route, among Tasks, of the steps of a run's function.
+func StepsOf(function string) string { return stepsPrefix + function }
+
+// IsSteps reports whether the series has a route from StepsOf.
+func (k Key) IsSteps() bool { return k.Work == Tasks && strings.HasPrefix(k.Route, stepsPrefix) }
+
 // Fault is a way in which a call can go wrong.
 type Fault uint8
 

@@ -24,6 +24,8 @@ type Baseline struct {
 	RequestEvery time.Duration `json:"requestEvery,omitempty"`
 	// WarmUp is how long its nodes usually failed after their first call.
 	WarmUp time.Duration `json:"warmUp,omitempty"`
+	// OmitsSteps says that its nodes did not count the steps of runs.
+	OmitsSteps bool `json:"omitsSteps,omitempty"`
 	// Resumed says that it was an Interrupted one.
 	Resumed bool `json:"resumed,omitempty"`
 }

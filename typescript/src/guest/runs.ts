@@ -38,10 +38,11 @@ class DurableContext extends RunContext implements Run {
   /** Settles after the last call so far. */
   #last: Promise<unknown> = Promise.resolve();
   #underWay: Try | undefined;
-  /** Count the calls that have not ended, the sleeps and waits among them, and the races that such calls are in. */
+  /** Count the calls that have not ended, and the sleeps and waits among them. */
   #pending = 0;
   #waits = 0;
-  #races = 0;
+  /** The open races. One that began beside a wait or two calls is contested. Any other may only be a way to abort the run. */
+  readonly #races = new Set<{ isContested: boolean }>();
 
   private constructor(occasion: Occasion, id: string) {
     super(occasion);
@@ -64,20 +65,21 @@ class DurableContext extends RunContext implements Run {
       const plain = Reflect.get(Promise, name) as (entrants: unknown) => Promise<unknown>;
       Reflect.set(Promise, name, function (this: PromiseConstructor, entrants: unknown) {
         const [race, run] = [plain.call(this, entrants), enclosing.getStore()];
-        return run instanceof DurableContext && run.#pending > 1 ? run.#watch(race) : race;
+        return run instanceof DurableContext ? run.#watch(race) : race;
       });
     }
   }
 
   #watch(race: Promise<unknown>): Promise<unknown> {
-    this.#races++;
+    const open = { isContested: this.#pending > 1 || this.#waits > 0 };
+    this.#races.add(open);
     this.#refuseRacingWait();
-    return race.finally(() => this.#races--);
+    return race.finally(() => this.#races.delete(open));
   }
 
   /** Calls take turns, so the first would win a race, however long it waits. No `catch` can take the refusal for an outcome. */
   #refuseRacingWait(): void {
-    if (this.#races > 0 && this.#waits > 0) {
+    if (this.#waits > 0 && [...this.#races].some((race) => race.isContested || this.#pending > 1)) {
       this.#event.fail(
         new TypeError(
           "a run's calls take turns, so a sleep or a wait cannot race another: give waitFor a timeout, or put the choice into one signal's payload",
@@ -110,8 +112,10 @@ class DurableContext extends RunContext implements Run {
       return Promise.reject(new Error(`a run makes one call at a time, so a ${this.#inside} cannot contain a step, a transaction or a wait`));
     }
     this.#pending++;
+    this.#refuseRacingWait();
     const result = this.#last.then(call).finally(() => this.#pending--);
-    this.#last = result.catch(() => undefined);
+    // A failure that ends the function does so before the next call, which would tell the node that the function has caught it.
+    this.#last = result.catch(() => ownTurn(null));
     return result.then((value) => value); // A failure that the app ignores must not pass for handled.
   }
 
@@ -120,7 +124,6 @@ class DurableContext extends RunContext implements Run {
       return this.#inTurn(wait);
     }
     this.#waits++;
-    this.#refuseRacingWait();
     return this.#inTurn(() => wait().finally(() => this.#waits--));
   }
 

@@ -27,7 +27,7 @@ const (
 	Followers List = "followers"
 	// Laggards has the streams that get a run's output in parts, and are not among its followers yet. It is a list of the zero Run.
 	Laggards List = "laggards"
-	// Successor has at most one item, which is named by the id of the run that gets the signals which this run leaves.
+	// Successor has at most one item, for the run that gets the signals which this run leaves. Its name is that run's id, and its data the nonce.
 	Successor List = "successor"
 )
 
@@ -138,6 +138,12 @@ func (tb Table) Drop(r Run, list List, seq int64) error {
 // Clear empties a list.
 func (tb Table) Clear(r Run, list List) error {
 	return tb.write(`DELETE FROM _sluice_run_items WHERE run = ? AND list = ?`, r.Number, string(list))
+}
+
+// ReplaceSuccessor gives the runs whose successor has ended the next run of that id.
+func (tb Table) ReplaceSuccessor(ended, next Run) error {
+	return tb.write(`UPDATE _sluice_run_items SET data = ? WHERE run IN (SELECT number FROM _sluice_runs) AND list = ? AND data = ?`,
+		[]byte(next.Nonce), string(Successor), []byte(ended.Nonce))
 }
 
 // DropUnfirm removes the output of a step that has not ended. The caller saves the run.

@@ -19,10 +19,10 @@ import (
 
 // An object states the oldest format that describes it, so that every build which understands it may read it.
 
-// Format is the newest that this build reads and writes. It is for an object that a build of protocol 7 must neither read nor rewrite.
-const Format = 5
+// Format is the newest that this build reads and writes.
+const Format = 4
 
-// WillFormat is that of a node's record that has a will or a loan, and of a batch whose mark comes before a will.
+// WillFormat is that of a node's record that has a will or a loan, of a batch whose mark comes before a will, and of the record of a fleet with a front door.
 const WillFormat = 4
 
 // CommitFormat is that of an object that has commits: a batch, a tail, a pack or a volume.

@@ -351,8 +351,6 @@ func TestOneSlowMachineEndsNoKeyOfAPreview(t *testing.T) {
 		send()
 		skipped.Add(-int64(off))
 		time.Sleep(off)
-		w.Kernel.Calendar = clock.Local()
-		w.Kernel.Calendar.Follow(clock.Reading{At: time.Now()})
 		send()
 	})
 }

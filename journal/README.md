@@ -60,6 +60,7 @@ when it was written. [The manual](../README.md#documentation) describes the prod
 | [A range's age through a crash](ages.md) |  |
 | [A note at each failover, and a boundary for each erasure](positions-for-late-facts.md) |  |
 | [Damage is one record, holds only its range, and ends by one command](damage-and-repair.md) |  |
+| [Where a cell lives is kept in its sign, and not only in its bytes](a-moves-sign.md) |  |
 
 ### The store
 
@@ -116,6 +117,8 @@ when it was written. [The manual](../README.md#documentation) describes the prod
 | [The rules of a rollback](rollback-rules.md) |  |
 | [A rollback renumbers the nodes that it need not replace](renumbering.md) |  |
 | [Rolling back from a release that floods the store](leaving-a-flood.md) |  |
+| [One rule for holds](one-rule-for-holds.md) |  |
+| [An order decides before it edits the record](orders-decide-first.md) |  |
 
 ### Judging a release
 
@@ -173,6 +176,7 @@ when it was written. [The manual](../README.md#documentation) describes the prod
 | [Strict reads, and why the lease stays](strict-reads.md) |  |
 | [One clock for the cluster](one-clock.md) |  |
 | [Time is carried or agreed, never guessed](carried-time.md) |  |
+| [Strict reads become the default](strict-by-default.md) |  |
 
 ### Scaling and overload
 
@@ -213,6 +217,7 @@ when it was written. [The manual](../README.md#documentation) describes the prod
 | [One try of `send` is one exchange](one-exchange.md) |  |
 | [A request ends by its range's age](request-terms.md) |  |
 | [A slow upload's key is watched](watching-a-key.md) |  |
+| [A fleet has one table of routes at a time](one-table-of-routes.md) |  |
 
 ### Apps, SQL and migrations
 
@@ -238,6 +243,7 @@ when it was written. [The manual](../README.md#documentation) describes the prod
 | [Other tools' migration files](other-tools-migrations.md) |  |
 | [Importing other programs' files](other-programs-files.md) |  |
 | [What `sluice init` copies](init.md) |  |
+| [vec1 writes later than its statement](pending-vectors.md) |  |
 
 ### Timers, mail, tasks and work across cells
 
@@ -276,6 +282,7 @@ when it was written. [The manual](../README.md#documentation) describes the prod
 | [Backups](backups.md) | [backup-cut](backup-cut.md) |
 | [A backup that is a cut of its mail](backup-cut.md) |  |
 | [A cell moves to another cluster behind a fence in its own bytes](moving-a-cell.md) |  |
+| [A restore takes a cell, leaves it, or says that it cannot tell](what-a-restore-can-tell.md) |  |
 
 ### Erasure
 
@@ -298,6 +305,7 @@ when it was written. [The manual](../README.md#documentation) describes the prod
 | [Tokens with roles, and who did what](tokens.md) |  |
 | [An audit trail that nothing pushes out](audit-trail.md) |  |
 | [Changing the cluster's secret](changing-the-secret.md) |  |
+| [Which schema a seed is scrubbed on](seeds-and-migrations.md) |  |
 
 ### Operating
 
@@ -320,6 +328,7 @@ when it was written. [The manual](../README.md#documentation) describes the prod
 | [Keeping other versions out](upgrades.md) |  |
 | [Format 3, and one upgrade under traffic](format-3.md) |  |
 | [No more programs of protocol 3](the-cut.md) |  |
+| [Protocols 7 and 8, and no new format](versions-of-0.7.0.md) |  |
 
 ### Measurements
 

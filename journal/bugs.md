@@ -36,6 +36,18 @@ and [the journal's index](README.md) has the design decisions.
 - [A range's timers slept on after its pack was put back](bug-range-sleeps-after-its-pack-is-back.md)
 - [DATA23: A damaged cell stayed damaged after it was replaced](bug-replaced-cell-stays-damaged.md)
 - [PAST1: Packs that were missing for seconds lost a deleted cell's past](bug-missing-pack-loses-a-replaced-past.md)
+- [A move that was called off said that the cell had moved](bug-cancelled-move-says-moved.md)
+- [A consumer skipped new entries after a loss, a fork or a move](bug-feed-positions-pass-into-another-history.md)
+- [KEEP2: The leader took a sound tail of over 1 MiB for damage](bug-large-tail-taken-for-damage.md)
+- [KEEP5: A lost record of an earlier node was blamed on a sound lease](bug-lost-givers-record-blamed-on-lease.md)
+- [A cell stayed frozen while the new cluster hung, and sound cells could not move](bug-move-leaves-cell-frozen.md)
+- [A moved cell's waiting entries stayed in the old place's history](bug-move-leaves-entries-in-history.md)
+- [Finishing a move purged the only copy](bug-move-purges-the-only-copy.md)
+- [A client that followed a moved cell could reach another one](bug-move-to-other-routes.md)
+- [After a move, sound letters were called missing, and a key lost its answer](bug-moved-cells-records-are-misread.md)
+- [DATA25: After a move, the repeat of a saved write ended on the sign-in page](bug-rejected-repeat-led-away-after-a-move.md)
+- [PATH3 and KN5: Routes moved paths that nobody had accepted, and repeats ran twice](bug-routes-move-unaccepted.md)
+- [PATH7 and VIEW1: Paths were refused with no reason, and a move was called a deletion](bug-spellings-of-paths-refused.md)
 
 ## The store
 
@@ -58,6 +70,11 @@ and [the journal's index](README.md) has the design decisions.
 - [H11: An index that could not be mended filled its disk](bug-stuck-index-fills-the-disk.md)
 - [One missing or cut table kept `sluice store` from starting](bug-cut-table-stops-the-store.md)
 - [The store's credentials were fetched twice](bug-keys-are-fetched-twice.md)
+- [A late call of an overtaken move changed the live store](bug-late-call-of-an-overtaken-move.md)
+- [A purge missed Google's soft delete behind an empty page (SIDE3)](bug-purge-misses-soft-delete-on-a-later-page.md)
+- [KEEP1: Reading the bucket vouched for an older store](bug-reader-vouches-for-older-store.md)
+- [An upgraded store never heard a restarted controller of 0.6.0](bug-store-waits-for-older-controller.md)
+- [Tigris under another name was not asked for consistency (KN7)](bug-tigris-under-another-name.md)
 
 ## Rollouts and rollbacks
 
@@ -105,6 +122,20 @@ and [the journal's index](README.md) has the design decisions.
 - [A rollback that keeps its nodes leaves a cell suspended (DATA41)](bug-renumbered-node-keeps-suspension.md)
 - [A change of settings inherited `--urgent` and `--accept`](bug-setting-inherits-haste.md)
 - [A stage was overdrawn after an urgent release](bug-stage-after-an-urgent-release.md)
+- [HELD3: The end of a hold switched the automatic rollback off, and slowed a later one](bug-catch-up-drops-rollback.md)
+- [HELD9: A check that had seen nothing passed a release](bug-check-sees-nothing.md)
+- [HELD10: A jump of the clock ended holds and freezes, and lengthened a dashboard's link](bug-clock-jump-ends-hold.md)
+- [HELD4: A group kept a fix from other cells](bug-group-keeps-fix-from-others.md)
+- [HELD8: Two groups' watches were skipped](bug-groups-without-watch.md)
+- [HELD2: A rescue, or a step that was already claimed, upgraded a held cell](bug-held-cell-is-rescued.md)
+- [A hold took paths back to their old cells, and its end ran repeats twice](bug-hold-takes-paths-back.md)
+- [HELD10 and VIEW3: Commands about holds said too little, or too soon](bug-holds-say-too-little.md)
+- [CORE5: A lower `limits.handler` reached every cell at once](bug-lower-handler-limit-reaches-every-cell.md)
+- [HELD6: `--on live` exited 0 and left a leaked key in use](bug-on-live-leaves-leaked-key.md)
+- [HELD5: `--on live` shipped a waiting setting, or passed a manual stage](bug-on-live-ships-waiting-setting.md)
+- [HELD2 and KN31: A purge or a move took a cell out of its held group](bug-purge-empties-group.md)
+- [HELD7: Rollbacks passed pauses and the second person](bug-rollbacks-pass-guards.md)
+- [HELD1: Undoing a rollback upgraded a held group](bug-undone-rollback-ends-hold.md)
 
 ## Judging a release
 
@@ -193,6 +224,7 @@ and [the journal's index](README.md) has the design decisions.
 - [A recovery was ordered for ever to a node that could not finish it](bug-recovery-sticks-to-one-host.md)
 - [A silent host was said to have been well](bug-silent-host-is-taken-back.md)
 - [One failed call kept a cut-off node in place](bug-stray-error-excuses-a-node.md)
+- [KEEP3: A task's question got a stale answer after one machine's pause](bug-question-on-a-paused-machine.md)
 
 ## Scaling and overload
 
@@ -277,6 +309,27 @@ and [the journal's index](README.md) has the design decisions.
 - [A key with a space made an error be forwarded as information](bug-quoted-key-hides-an-error.md)
 - [A redirect that is cut short leads to another cell](bug-cut-redirect-leads-to-another-cell.md)
 - [`send` returned an answer whose body was gone](bug-send-loses-its-body.md)
+- [PATH4: `send` and `follow` took a cut answer for a whole one](bug-cut-detached-answer-looks-whole.md)
+- [PATH5: A detached request's status claimed what nobody knew](bug-detached-status-claims-too-much.md)
+- [An app got another path than its client sent](bug-escaped-slash-decoded-beside-a-bar.md)
+- [A fork's rotation overwrote the original's context file](bug-forks-rotation-overwrites-originals-context.md)
+- [`sluicetest` ignored a fleet file's routes](bug-kit-ignores-routes.md)
+- [A dead node's lost record kept its cells down for good](bug-lost-node-record-strands-cells.md)
+- [A monitor's error named a cell in a notification](bug-monitors-error-names-a-cell.md)
+- [Three faults of a cluster on Azure or Google](bug-moves-to-other-clouds.md)
+- [Each new gateway took an old change of routes for a fresh one](bug-new-gateway-waits-for-an-old-move.md)
+- [PATH2: A gateway of 0.5.0 put all of a routed fleet's users in one cell](bug-old-gateway-ignores-routes.md)
+- [CORE1: An old node answered 413 for a cell that it had given away](bug-old-node-refuses-a-long-body.md)
+- [PATH1: A path's cell depended on a hint](bug-paths-cell-depends-on-a-hint.md)
+- [PATH6: One paused download and a deploy made every GET of a fleet fail](bug-paused-download-fails-every-get.md)
+- [A purge waited for as long as the cell's earlier fleet was older](bug-purge-waits-for-earlier-fleets-age.md)
+- [`fleet query` counted a moving cell in both fleets](bug-query-counts-moving-cell-twice.md)
+- [A redirect lost the cookie of a cell that is named by an e-mail address](bug-redirect-spells-cell-unlike-its-cookie.md)
+- [CORE2: A keyed write that the app had refused was later said to have taken effect](bug-refusal-said-to-have-run.md)
+- [`send` failed on an answer in `deflate` that `fetch` reads](bug-send-fails-on-raw-deflate.md)
+- [Slots that are put back oldest first lose a log's last 2 s](bug-slots-put-back-oldest-first.md)
+- [Sockets and detached streams stayed with a path's old cell](bug-socket-writes-to-its-paths-old-cell.md)
+- [A bit that flipped in both copies of the index cost a span of keys](bug-two-flipped-bits-drop-a-span.md)
 
 ## Apps, SQL and migrations
 
@@ -318,6 +371,21 @@ and [the journal's index](README.md) has the design decisions.
 - [Tags split a page's numbers](bug-tags-split-numbers.md)
 - [A migration's `TEMP` view lost its table](bug-temp-view-loses-its-table.md)
 - [The rules for memos and savepoints had three gaps](bug-rules-for-memos-had-gaps.md)
+- [A conversion of times put drafts into a search (TSQL1)](bug-conversion-indexes-hidden-rows.md)
+- [A 409 became a 500 after a statement that changed nothing (SQL9)](bug-idle-statement-turns-refusal-into-500.md)
+- [An import into a new fleet ran an unmarked Down part (DATA7)](bug-import-runs-unmarked-down-part.md)
+- [A late Transact was lost without a log (SQL9)](bug-late-transact-is-not-logged.md)
+- [A memo kept the change of a statement that failed (SQL8)](bug-memo-keeps-failed-statement.md)
+- [A memo kept the change of a statement with a bad argument (TSQL4)](bug-memo-outlasts-bad-argument.md)
+- [An import under an older program still ran an unmarked Down part (TSQL2)](bug-older-program-lets-down-part-run.md)
+- [Transactions side by side sold one item three times (SQL7)](bug-overlapping-transactions-overwrite.md)
+- [A handler's own objects outlast an undone savepoint (DATA4, DATA6)](bug-own-objects-outlast-a-savepoint.md)
+- [The conversion of times that Sluice demands overwrote rows (SQL1)](bug-printed-conversion-fires-triggers.md)
+- [A write and a rebuild in one transaction corrupted a vector table (SQL4)](bug-rebuild-after-write-loses-vectors.md)
+- [An indexed search missed what its own transaction had written (SQL5)](bug-search-misses-own-vectors.md)
+- [A transaction that is filled from a stream is refused (TSQL3)](bug-stream-in-transaction-is-refused.md)
+- [Once a vector index was trained, an insert returned another row's id (SQL3)](bug-vector-index-changes-last-rowid.md)
+- [No migration could drop or rename a vector table, and REPLACE failed (SQL6)](bug-vector-table-cannot-be-dropped.md)
 
 ## Timers, mail, tasks and work across cells
 
@@ -354,6 +422,16 @@ and [the journal's index](README.md) has the design decisions.
 - [SERVE8: A timer that was refused blocked all of its cell's background work](bug-refused-timer-blocks-its-cell.md)
 - [SERVE8: A handler that asked with a deadline was undone](bug-ask-with-deadline-is-undone.md)
 - [K5.12: Sluice's own timers were late on a host whose clock was behind](bug-own-timers-are-late-on-a-slow-clock.md)
+- [FLOW9: In Go, an empty result was nil only in a replay](bug-empty-result-is-nil-in-a-replay.md)
+- [FLOW8: The gate could not see runs fail](bug-gate-cannot-see-runs-fail.md)
+- [FLOW6: A wait took a signal that came after its deadline](bug-late-wait-takes-late-signal.md)
+- [FLOW10: A detached request whose cell had moved outlived the cell's purge](bug-moved-detached-request-outlives-purge.md)
+- [FLOW2: Node.js's own TypeErrors ended runs for good](bug-nodes-type-errors-end-runs.md)
+- [FLOW9: A run's output could be too large to follow](bug-output-too-large-to-follow.md)
+- [FLOW5: `Promise.race` of a run's calls had the wrong winner](bug-race-of-waits.md)
+- [FLOW3: A run that started its successor dropped signals](bug-successor-drops-signals.md)
+- [FLOW9: A suspended cell's run went on killing nodes](bug-suspended-cells-run-kills-nodes.md)
+- [KN9: A replay dropped or repeated output that was written beside a step](bug-write-beside-a-step.md)
 
 ## History, restores and backups
 
@@ -432,6 +510,27 @@ and [the journal's index](README.md) has the design decisions.
 - [`--before-release` forgot which releases had been rolled back together](bug-old-rollback-is-forgotten.md)
 - [An import that was ahead of the cell's release went unchecked](bug-import-ahead-of-release-is-unchecked.md)
 - [An import refused a time of day](bug-import-refuses-time-of-day.md)
+- [A fork's backup became the original's newest](bug-fork-passes-for-its-original.md)
+- [An interrupted repair only named the letters of a damaged sender (K1.10)](bug-interrupted-repair-drops-letters.md)
+- [FLOW7: A command of 0.5.0 restored a newer backup's runs unheld](bug-older-command-restores-runs-unheld.md)
+- [Rare errors of a store stopped a whole backup or purge](bug-rare-errors-stop-bulk-calls.md)
+- [FLOW4: A reader got two outputs spliced into one](bug-reader-splices-two-runs.md)
+- [A repair dropped a moved cell, froze it, or let two places write](bug-repair-changes-where-a-cell-lives.md)
+- [A repair deleted a cell that was made just after a purge](bug-repair-deletes-life-after-purge.md)
+- [A repair brings back a cell whose deletion was lost](bug-repair-forgets-a-lost-deletion.md)
+- [A keyed write ran twice after a repair from a backup](bug-repair-forgets-keys.md)
+- [A repair guessed whether a backup of 0.5.0 was the newer](bug-repair-guesses-at-old-backup.md)
+- [A repair ended with ranges still closed](bug-repair-leaves-ranges-closed.md)
+- [After a repair, the past lacked writes, and a restore dropped them](bug-repair-leaves-unmarked-gap.md)
+- [A repair purged a cell that 0.6.0 had moved](bug-repair-purges-copy-of-older-move.md)
+- [A restore deleted an arrived cell, and calling a move off purged a namesake](bug-restore-deletes-arrived-cell.md)
+- [A restore silently left cells whose timers the release had cancelled (UNDO2, DATA3)](bug-restore-leaves-cancelled-timers.md)
+- [FLOW1: No restore brought back a run that had ended](bug-restore-leaves-ended-runs.md)
+- [A restore missed what a release wrote after a hold had ended](bug-restore-misses-catch-up.md)
+- [A restore took idle cells for an earlier release's backfill (DATA3)](bug-restore-takes-cold-cell-for-backfill.md)
+- [A restore took cells whose rows were only numbered afresh (UNDO1)](bug-restore-takes-renumbered-cells.md)
+- [A restore left a bad release's writes in every repaired cell](bug-restore-takes-repair-for-import.md)
+- [FLOW4: A resumed run wrote the bad release's values again](bug-restored-run-keeps-bad-results.md)
 
 ## Erasure
 
@@ -491,6 +590,21 @@ and [the journal's index](README.md) has the design decisions.
 - [K3.15: An encoded secret showed in logs](bug-encoded-secret-shows.md)
 - [K5.33: A late repeat brought a deleted preview back](bug-repeat-revives-deleted-preview.md)
 - [K4.17: A role that started with the file from before a rotation waited without end](bug-role-with-old-file-waits.md)
+- [A cell's audit missed `rollout diff` (SIDE8)](bug-audit-misses-rollout-diff.md)
+- [A comment or a marker kept a migration or a seed's script from running (SQL2, SIDE1)](bug-comment-swallows-sql.md)
+- [`sluice dev` asked production's monitors after `sluice apply`](bug-dev-asks-productions-checks.md)
+- [`sluice dev` ignored saves outside the app's folder (SIDE9)](bug-dev-ignores-saves-outside-the-folder.md)
+- [`sluice dev` sent its feed to production's consumer](bug-dev-reaches-productions-consumer.md)
+- [A dotenv value was read as another, and a key's end became a name (HELD11, SIDE7)](bug-dotenv-value-is-misread.md)
+- [A dry run's new secret showed in events and forwarded logs (SIDE7)](bug-dry-run-shows-its-secrets.md)
+- [A notification named a cell by a check's label (SIDE8)](bug-notice-names-a-cell-by-a-label.md)
+- [A preview refused its parent's migration, and the advice broke the parent (TSQL5)](bug-preview-refuses-its-parents-migration.md)
+- [A preview can run its parent's program, and set other previews' cookies (KN11)](bug-preview-runs-its-parents-program.md)
+- [A release that never started was started again by each later deploy (SIDE9)](bug-release-without-cells-is-started-again.md)
+- [A seed kept the rows of a migration that `--force` had replaced](bug-seed-keeps-a-replaced-migrations-table.md)
+- [A seed of a held cell kept real rows (SIDE6)](bug-seed-of-a-held-cell-is-not-scrubbed.md)
+- [A seeded preview skipped its own migration, or was told to try again for ever (SIDE2, SIDE9)](bug-seeded-preview-skips-its-migration.md)
+- [KEEP4: A preview ran a keyed write twice after one slow clock was set right](bug-slow-clock-ends-previews-key.md)
 
 ## Operating
 
@@ -526,6 +640,7 @@ and [the journal's index](README.md) has the design decisions.
 - [A rollback to a refused old program left cells without repairs (MIX4)](bug-rollback-to-refused-old-program.md)
 - [`sluice up` waited without a word on a full disk (SERVE15)](bug-up-waits-on-a-full-disk.md)
 - [MIX8: Through a standby of 0.4.0, no command worked](bug-old-standby-refuses-commands.md)
+- [KN20: Nothing checked that apps were ready for an upgrade](bug-upgrade-cuts-off-older-apps.md)
 
 ## Tests and independent checks
 

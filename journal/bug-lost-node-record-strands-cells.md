@@ -36,3 +36,9 @@
   names its parent's packs. To take them all could serve a write that its client was told had failed. Sizes and sums would have to be read from each pack's end, and `lease.All` must first learn to pass a missing lease.
 
 **Tests.** `TestARepairFindsEveryWriteOfARangeWhoseNodesRecordIsLost` and `TestGivingUpAGiversRecordFencesItsHeirOrIsRefused`.
+
+## A second reader
+
+A model read the fix, and found a race. The leader took the stranded ranges first, and then the nodes that had reported. An heir whose first report came in between was spared its fence, though the survey still called its ranges stranded. Now the nodes are taken first. `TestARepairSparesOnlyNodesThatReportedBeforeItsSurvey` checks that order; the race itself was not run.
+
+One narrower case stays, by reading: a live heir whose own record is corrupt too, and whose log shows no tenure yet, is not fenced.

@@ -44,5 +44,6 @@ The processor time rose by an eighth to a fifth. Each node now sends a batch for
 ## Tests
 
 Under strict reads no faulty fence can show as a stale read. So the fault suite's fleets and the simulation ask for the lease, and are otherwise as they were.
-`TestRandomFaultsWithStrictReads`, the seeded runs `StrictEngines` and `StrictFleets`, the audit and most tests on real processes have the default.
+`TestRandomFaultsWithStrictReads`, the seeded runs `StrictEngines` and `StrictFleets`, the audit of releases and most tests on real processes have the default.
+We first left the whole audit on the default. A second reader (a model) saw that its scenes for stale reads could then show nothing, so those ask for the lease again.
 `TestEachDeployReadsStrictlyUnlessTheLastFileSaidOtherwise` draws files, deploys, queued deploys and rollbacks.

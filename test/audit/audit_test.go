@@ -44,8 +44,9 @@ const (
 var oddNames = []string{"a", "A", "a/op", "%61", "é ?#\x00'\"", strings.Repeat("ü", 128), "..."}
 
 // fleetFile has thresholds that put up with the app's deliberate failures, and with killed nodes. Its releases differ on purpose.
+// It reads on the lease, so that a faulty fence shows as a stale read.
 func fleetFile(nodes int) string {
-	return fmt.Sprintf(`{name: %s, nodes: %d, limits: {handler: 4s, memory: 256MiB, cores: %d}, previews: {idle: 2s},
+	return fmt.Sprintf(`{name: %s, nodes: %d, strictReads: false, limits: {handler: 4s, memory: 256MiB, cores: %d}, previews: {idle: 2s},
   rollout: {watch: 0s, rehearse: 1s, rehearseWrites: true, compare: report, thresholds: {errorRate: 50%%, latencySlack: 10s, crashes: 1000, readyTimeout: 2m}}}`, fleet, nodes, *cores)
 }
 

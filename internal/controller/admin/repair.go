@@ -1,6 +1,7 @@
 package admin
 
 import (
+	"cmp"
 	"context"
 	"encoding/json"
 	"errors"
@@ -197,12 +198,10 @@ func (s *server) surveyDamage(ctx context.Context, r Ref) (DamageSurvey, error) 
 
 // giveUpLog does nothing unless the log is still damaged.
 func (s *server) giveUpLog(ctx context.Context, l LogRef) (None, error) {
+	// This comes first. A node whose first report follows the survey may hold ranges that the survey calls stranded.
+	reporting, unknown := s.Controller.Reporting(l.Fleet)
 	survey, _, err := s.repairable(ctx, l.Fleet)
-	var reporting []string
-	if err == nil {
-		reporting, err = s.Controller.Reporting(l.Fleet)
-	}
-	if err == nil {
+	if err = cmp.Or(err, unknown); err == nil {
 		err = s.checkPin(l, l.Fleet)
 	}
 	if at := slices.IndexFunc(survey.Logs, func(lost lostlogs.Log) bool { return lost.Node == l.Node }); err == nil && at >= 0 {

@@ -330,6 +330,8 @@ and [the journal's index](README.md) has the design decisions.
 - [Slots that are put back oldest first lose a log's last 2 s](bug-slots-put-back-oldest-first.md)
 - [Sockets and detached streams stayed with a path's old cell](bug-socket-writes-to-its-paths-old-cell.md)
 - [A bit that flipped in both copies of the index cost a span of keys](bug-two-flipped-bits-drop-a-span.md)
+- [A wait still raced a timer, or a call that came a moment late](bug-race-of-one-wait.md)
+- [The gate stopped a sound app's first release with the new library](bug-steps-judged-against-nothing.md)
 
 ## Apps, SQL and migrations
 
@@ -432,6 +434,9 @@ and [the journal's index](README.md) has the design decisions.
 - [FLOW3: A run that started its successor dropped signals](bug-successor-drops-signals.md)
 - [FLOW9: A suspended cell's run went on killing nodes](bug-suspended-cells-run-kills-nodes.md)
 - [KN9: A replay dropped or repeated output that was written beside a step](bug-write-beside-a-step.md)
+- [A step's TypeError under `Promise.all` ended its run for good](bug-first-parallel-step-ends-run.md)
+- [A new job got the signals that were left for a successor](bug-new-job-gets-left-signals.md)
+- [A repeat can still run in a path's new cell, in two cases](bug-repeat-misses-a-former-cell-that-has-left.md)
 
 ## History, restores and backups
 

@@ -221,17 +221,52 @@ func TestOnlyARollbackThatTakesAGroupBackEndsItsHold(t *testing.T) {
 	}
 }
 
-func TestAVerdictOnACatchUpIsNoVerdictOnItsProgram(t *testing.T) {
-	w := newWeek(t)
+func TestAVerdictOnACatchUpSlowsNoRollbackThatLeavesTheGroup(t *testing.T) {
+	w := failCatchUp(t)
 	w.Releases[1].Person = "ada"
-	w.do(w.Unhold("acme", at(monday)))
-	w.Progress = w.Progress.After(3, Judged{"a migration fails"})
 	if authors := w.Authors(w.Newest()); !reflect.DeepEqual(authors, []string{"ada"}) {
 		t.Errorf("the catch-up's authors are %v", authors)
 	}
 	w.deploy("c")
 	if plan, err := w.PlanRollback(RollbackWish{}); err != nil || plan.Target != 2 || plan.Watched {
 		t.Errorf("the plan is %+v: %v", plan, err)
+	}
+}
+
+// failCatchUp has the end of a hold judged bad, before the group has moved.
+func failCatchUp(t *testing.T) *week {
+	w := newWeek(t)
+	w.do(w.Unhold("acme", at(monday)))
+	w.Progress = w.Progress.After(3, Judged{"a migration fails"})
+	return w
+}
+
+func TestAProgramThatFailedOnAGroupIsReleasedAgainOnlyByForce(t *testing.T) {
+	w := failCatchUp(t)
+	for name, change := range map[string]func(Fleet) (Fleet, error){
+		"a deploy":  func(f Fleet) (Fleet, error) { return f.Deploy("b", "", Options{}, monday), nil },
+		"a setting": func(f Fleet) (Fleet, error) { return f.EditEnv(Edit{Set: map[string]string{"X": "1"}}, monday) },
+	} {
+		if _, err := (Order{}).Release(w.Fleet, change); err == nil || !strings.Contains(err.Error(), "release 3, which was judged bad") {
+			t.Errorf("%s: %v", name, err)
+		}
+		if next, err := (Order{Force: true}).Release(w.Fleet, change); err != nil || next.Newest().Number != 4 {
+			t.Errorf("%s with force: %v", name, err)
+		}
+	}
+}
+
+func TestARollbackIsWatchedIfItWouldBringAGroupWhatFailedOnIt(t *testing.T) {
+	for name, takeGroup := range map[string]func(*week){
+		"a rollback that has begun": func(w *week) { w.do(w.Rollback(1, monday)) },
+		"a rollback that has ended": func(w *week) { w.do(w.Rollback(1, monday)); w.end() },
+		"a fix that has ended":      func(w *week) { w.deploy("c"); w.end() },
+	} {
+		w := failCatchUp(t)
+		takeGroup(w)
+		if plan, err := w.PlanRollback(RollbackWish{To: 2}); err != nil || !plan.Watched {
+			t.Errorf("after %s, the plan is %+v: %v", name, plan, err)
+		}
 	}
 }
 

@@ -90,6 +90,7 @@ func (m *teamModel) reconfigure(words string, o Order, set func(code) code, key 
 		case o.On == OnLive:
 			m.seen["a change on the live release"]++
 			m.expect(codeOf(is) == set(codeOf(m.live)), "%v was made of %v", codeOf(is), codeOf(m.live))
+			m.expect(key != "" || is.Config.sameSecrets(m.live.Config), "a secret that was still rolling out has come along")
 		case made && o.On == "" && o.Urgent && !was.Urgent:
 			m.expect(codeOf(is) == set(codeOf(m.live)), "%v is urgent, and %v is live", codeOf(is), codeOf(m.live))
 		default:

@@ -82,7 +82,8 @@ func (f Fleet) configAfter(config Config, change func(Fleet) (Fleet, error)) Con
 // rollbackForChange plans the way back to the live release. A key that has been replaced must not come back unsaid,
 // so the change must name each secret that this undoes. FromNewest is what it makes of the newest config.
 func (f Fleet) rollbackForChange(live Release, fromNewest Config, change func(Fleet) (Fleet, error)) (RollbackPlan, error) {
-	back, err := f.PlanRollback(RollbackWish{To: live.Number})
+	// A plain rollback would keep a secret that has passed its canary, and so take it past every stage.
+	back, err := f.PlanRollback(RollbackWish{To: live.Number, Secrets: !f.Config.sameOwnSecrets(live.Config)})
 	if err != nil || back.Unchanged {
 		return back, err
 	}

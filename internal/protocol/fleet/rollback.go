@@ -101,11 +101,10 @@ func (f Fleet) PlanRollback(wish RollbackWish) (RollbackPlan, error) {
 		plan.Unchanged = true
 		return plan, nil
 	}
-	_, bad := f.condemnation(target.Digest, config)
 	codeProven := slices.ContainsFunc(f.Releases, func(r Release) bool { return r.sameCode(target) && f.proven(r) })
 	secretsTried := slices.ContainsFunc(f.Releases, func(r Release) bool { return r.Config.sameOwnSecrets(config) && f.pastCanary(r) })
 	plan.MovesPaths = len(f.RouteMoves(Release{Config: config, RollbackTo: target.Number})) > 0
-	plan.Watched = bad || !codeProven || !secretsTried || plan.MovesPaths
+	plan.Watched = f.isBadToGoBackTo(target.Digest, config) || !codeProven || !secretsTried || plan.MovesPaths
 	plan.MissingMigrations = max(len(f.Progress.Migrations)-f.MigrationsOf(target), 0)
 	if target.Digest != newest.Digest {
 		plan.DisplacedMigration = f.Progress.Migrations.DisplacedSince(target.Number, f.MigrationsOf(target))
@@ -184,8 +183,7 @@ func (f Fleet) returnsToProven(rollback Release) bool {
 
 // failsOnTrial reports whether a release is still on trial, and a later one that runs the same, such as a rollback to it, stands judged bad.
 func (f Fleet) failsOnTrial(r Release) bool {
-	_, bad := f.condemnation(r.Digest, r.Config)
-	return bad && f.Progress.State(r.Number).Standing == OnTrial
+	return f.isBadToGoBackTo(r.Digest, r.Config) && f.Progress.State(r.Number).Standing == OnTrial
 }
 
 func (f Fleet) lastRelease(fits func(Release) bool) (Release, bool) {
@@ -226,8 +224,7 @@ func (f Fleet) rollbackConfig(target Release, secretsAsked bool) (Config, error)
 	if last, found := f.lastRelease(f.pastCanary); found {
 		tried = target.Config.withSecretsOf(Config{Secrets: last.Config.Secrets, Shared: f.Config.Shared})
 	}
-	_, badWithTried := f.condemnation(target.Digest, tried)
-	_, badWithFinished := f.condemnation(target.Digest, finished)
+	badWithTried, badWithFinished := f.isBadToGoBackTo(target.Digest, tried), f.isBadToGoBackTo(target.Digest, finished)
 	repeated := newest.RollbackTo != 0 && f.Verdict(newest) == ""
 	onlySecretsDiffer := newest.runs(target.Digest, present) && !present.sameSecrets(target.Config) && !repeated
 

@@ -30,7 +30,6 @@ func (f Fleet) condemnation(digest string, config Config) (condemnation, bool) {
 	for _, r := range f.Releases {
 		switch {
 		case r.Digest != digest, isAboutFormat(f.Verdict(r)):
-		case r.EndsHold && !f.Progress.Reached(r.Number): // Its verdict is only about the cells that were held.
 		case f.Verdict(r) != "":
 			bad := condemnation{Release: r}
 			if good != nil {
@@ -47,6 +46,18 @@ func (f Fleet) condemnation(digest string, config Config) (condemnation, bool) {
 		}
 	}
 	return condemnation{}, false
+}
+
+// isBadToGoBackTo is condemnation for a rollback. The verdict on an unfinished catch-up is only about the cells that were held, and a rollback
+// leaves those on the code that they have. So it counts only once a later release has given them other code, and they are no longer behind.
+func (f Fleet) isBadToGoBackTo(digest string, config Config) bool {
+	isAboutOthers := func(r Release) bool {
+		tookThem := func(later Release) bool { return later.Number > r.Number && !later.sameCode(r) && f.proven(later) }
+		return r.EndsHold && !f.Progress.Reached(r.Number) && !slices.ContainsFunc(f.Releases, tookThem)
+	}
+	f.Releases = slices.DeleteFunc(slices.Clone(f.Releases), isAboutOthers)
+	_, bad := f.condemnation(digest, config)
+	return bad
 }
 
 // differences names the settings and secrets that two configs disagree on, and then the limits if they do.

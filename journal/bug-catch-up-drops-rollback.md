@@ -6,7 +6,7 @@
 
 **Cause.** The catch-up counted as a release that had replaced the deploy. Its verdict, which was about one group's data, was held against the program.
 
-**Fix.** A catch-up [is the release that it repeats](orders-decide-first.md). A verdict on one that never had every cell condemns nothing.
+**Fix.** A catch-up [is the release that it repeats](orders-decide-first.md). A verdict on one that never had every cell slows no rollback that leaves the group alone. [At first it condemned nothing](bug-groups-verdict-forgotten.md).
 
 **Cost.** The same program can be deployed again without `--force` after such a verdict. It is rehearsed on the group again.
 

@@ -37,11 +37,10 @@ The checker reads the record's fields, and no longer calls `NextGroupStage` or c
 - **A lost node that is the group's own was taken to be at rest.** Seed 223 of `Held` ended a hold, began a rescue, and held the group again. The recovery's order had failed, and took effect 13 s later. Such a node now keeps the hold waiting.
 - **The history was taken to know which program came first.** In seed 123 it had forgotten where the held one began, so a rollback took a group forward just after its hold had ended. A lower number now counts as older too.
 - **`Held` let programs start again at its end.** The checker knew that at once, and the controller only after its next try, so seed 1 blamed a right step. They now stay broken.
-- **`Held` broke programs while it also cut hosts off.** In 4 of 250 seeds a node that was silent, and whose release did not start, was rescued from, as the manual says. The audit of exposure takes only a dead node for stranded. That audit was left as strict as it was, and the scenario no longer does both in one run.
+- **`Held` broke programs while it also cut hosts off.** In 4 of 250 seeds a node that was silent, and whose release did not start, was rescued from, as the manual says. The audit of exposure takes only a dead node for stranded. The scenario then stopped doing both in one run. A second reader put that back: in such a run alone, the audit also takes a fenced node of a program that does not start for stranded.
+- **The audit of rehearsals went by the number in a lease.** In seed 122 a renumbered node had a verdict under its new number, so its repair was right. That audit now reads the number from the node's record, as those of exposure and groups do.
 
 ## Left as it is
 
-- Seed 122 of `Held` fails the audit of rehearsals. Three kills in a row gave a renumbered node's release a verdict, and a repair gave its cells to the next. The audit looks for that verdict under the number in the lease, which is the earlier one. No group's range had a part in it, and the audit was not changed.
 - A group whose hold ends during another release's rollout joins that after its last stop. It is rehearsed, and judged in the minute afterwards, but has no watch of its own.
 - If the only ranges without a holder are held ones whose release does not start, all steps wait. That needs a failed move through the store as well.
-- Cells that a rollout had reached before the hold are set apart only once it has ended or is superseded. If their node is lost before that and their release stops starting, the other cells of those ranges are down with them.

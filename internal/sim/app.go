@@ -40,6 +40,8 @@ type load struct {
 	repaired bool
 	// spoil makes the later nodes of one program behave as those of another.
 	spoil map[string]string
+	// cutsAndSpoils says that a node of such a program may fall silent, and so be rescued from while it lives.
+	cutsAndSpoils bool
 	// tamper, if set, may change or fail each report.
 	tamper func(*node, *control.Report) error
 	// lastRecovery is the last order to give a lost node's ranges to others.
@@ -87,7 +89,7 @@ const (
 
 func (s *simulation) plightOf(name string) plight {
 	n := s.node(name)
-	if n == nil || !n.Dead() {
+	if n == nil || !s.isLost(n) {
 		return served
 	}
 	if s.cannotServe(n.digest) {
@@ -100,6 +102,12 @@ func (s *simulation) plightOf(name string) plight {
 		}
 	})
 	return found
+}
+
+// isLost reports whether a node is dead. In a run that cuts nodes off and also has programs stop starting, it is enough that such a program's node is fenced.
+func (s *simulation) isLost(n *node) (lost bool) {
+	s.set(func() { lost = s.cutsAndSpoils && n.fenced && s.spoil[n.digest] == abort })
+	return lost || n.Dead()
 }
 
 // cannotServe reports whether no node of a program stays up.

@@ -125,9 +125,8 @@ func (c team) tryHolds() {
 		to := max(f.Newest().Number-1, 1) // Twice in a row, that undoes a rollback.
 		c.change("rollback", func(f fleet.Fleet) (fleet.Fleet, error) { return f.Rollback(to, c.wall()) })
 	case 3:
-		// A node that is only cut off is rightly rescued from too, but the audit of exposure takes only a dead one for stranded.
-		if n != nil && !c.unlucky {
-			c.set(func() { c.spoil[n.digest] = abort })
+		if n != nil {
+			c.set(func() { c.spoil[n.digest], c.cutsAndSpoils = abort, c.unlucky })
 			n.kill()
 			c.release(fmt.Sprint("fix", c.Now()))
 		}

@@ -95,7 +95,7 @@ func (s *simulation) auditGroups(f fleet.Fleet) {
 			}
 			// A rollback or a catch-up may leave what a hold had left, if the record notes that a later release is owed.
 			by, _ := f.Release(rollout.Release)
-			owed := !passed && (by.RollbackTo != 0 || by.EndsHold) && on < before.Progress.LastCompleted() && slices.Contains(f.Progress.Kept, fleet.Kept{Release: on})
+			owed := !passed && (by.RollbackTo != 0 && !by.Watched || by.EndsHold) && on < before.Progress.LastCompleted() && slices.Contains(f.Progress.Kept, fleet.Kept{Release: on})
 			if err == nil && (passed || completed) && on < rollout.Release && !owed {
 				s.oracle.violate("release %d has gone past the group %s, and range %s is on release %d", rollout.Release, group, l.Value.Range, on)
 			}

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"sluice.dev/sluice/internal/protocol/fleet"
+	"sluice.dev/sluice/internal/testkit"
 )
 
 // holdFirmly returns when `sluice group hold` would. From then on the audit lets no range of the group change its release.
@@ -122,6 +123,51 @@ func TestAHoldIsKeptAtWhateverMomentOfARolloutItIsGiven(t *testing.T) {
 			})
 		})
 	}
+}
+
+func TestAHoldDoesNotWaitForARolloutToRunOutOfSteps(t *testing.T) {
+	scenario(t, 6, func(b *testbed) {
+		b.serveTeam(16, "")
+		b.deploy("good2", fleet.Options{})
+		b.await("a claim", time.Minute, func() bool { return b.record().Progress.Rollout.Steps > 3 })
+		before := b.record().Progress.Rollout.Steps
+		b.holdFirmly("acme")
+		if steps := b.record().Progress.Rollout.Steps - before; steps > 4 {
+			t.Errorf("the hold has waited for %d steps", steps)
+		}
+		b.awaitRelease(2)
+	})
+}
+
+func TestARollbackReachesTheCellsThatSharedARangeWithAHeldOne(t *testing.T) {
+	scenario(t, 3, func(b *testbed) {
+		b.serveTeam(2, "{percent: 99, manual: true}")
+		b.deploy("good2", fleet.Options{})
+		b.awaitReason("waits for an operator", time.Minute)
+		b.holdFirmly("acme")
+		for _, cell := range []string{"c2", "c3"} {
+			l := testkit.Must(b.leaseOf(cell, b.depth))
+			if !isGroupRange(b.record(), l.Range) {
+				t.Errorf("the hold is in force, and keeps all of range %s on release %d", l.Range, l.Floor)
+			}
+		}
+		held := slices.DeleteFunc([]string{"c2", "c3"}, func(cell string) bool { return b.holderOf(cell).Release != 2 })
+		if len(held) == 0 {
+			t.Fatal("the rollout has not reached the group")
+		}
+		b.stopStarting("good2")
+		for _, n := range b.holders() {
+			if n.Release == 2 {
+				n.kill()
+			}
+		}
+		b.update("notes", func(f fleet.Fleet) (fleet.Fleet, error) {
+			f.Spec.Team.SecondPerson = true // So the hold outlasts the rollback.
+			return f.Rollback(1, b.wall())
+		})
+		b.awaitReached(3)
+		b.expectOn(2, held...)
+	})
 }
 
 func TestARangeThatAHoldHasLeftBehindWaitsForItsCatchUp(t *testing.T) {

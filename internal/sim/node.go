@@ -33,6 +33,8 @@ type node struct {
 	// The simulation's mu guards the rest.
 	listing host.Process
 	removed bool
+	// fenced says that its log has been closed to it.
+	fenced bool
 	// starved is as in host.State.
 	starved time.Duration
 	// queues serialises each cell's transactions, as a real node does.

@@ -67,6 +67,9 @@ func (b *auditedBucket) putNode(ctx context.Context, key string, data []byte, wh
 	if wasErr == nil && isErr == nil {
 		b.sim.auditWill(path.Base(key), was.Value, is.Value)
 	}
+	if n := b.sim.node(path.Base(key)); n != nil && isErr == nil && is.Value.Phase != nodelog.Open {
+		b.sim.set(func() { n.fenced = true })
+	}
 	switch before, after := was.Value, is.Value; {
 	case wasErr != nil, isErr != nil, after.Release == before.Release: // Some scenarios damage records.
 	case after.Release < before.Release, before.Phase != nodelog.Open, after.Phase != nodelog.Open:

@@ -142,10 +142,10 @@ func (h *rehearsal) sample(elapsed time.Duration, program string, traffic bool) 
 // back to a program which has been on every cell, or whose own release cannot keep a node up.
 func (s *simulation) unrehearsed(was, is lease.Lease) error {
 	f, _ := s.exposure.fleet("")
-	from, known := f.Release(was.Floor)
+	from, known := f.Release(s.floored(was).Floor)
 	to, _ := f.Release(is.Floor)
 	holder := s.node(was.Holder.Name)
-	if !known || is.Floor <= was.Floor || to.SkipsStops() || s.cannotServe(from.Digest) && (holder == nil || holder.Dead()) {
+	if !known || is.Floor <= was.Floor || to.SkipsStops() || s.cannotServe(from.Digest) && (holder == nil || s.isLost(holder)) {
 		return nil
 	}
 	var all rehearsal

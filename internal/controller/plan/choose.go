@@ -57,7 +57,7 @@ func (v *view) choose(f facts, wanted []steps.Step, noRoom wait.Reason) (c choic
 		v.chooseException(f, ready, &c)
 		return c
 	}
-	mayRoll := v.gates.permit(claimRolloutStep, &f)
+	mayRoll := v.gates.permit(claimRolloutStep, &f) && !f.separation.GoesFirst
 	for _, s := range ready {
 		switch {
 		case !s.Rolls():

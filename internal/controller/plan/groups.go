@@ -107,13 +107,12 @@ func holdAwaits(f *diagnose.Fleet, group string) string {
 		}
 		n := f.Node(c.Holder.Name)
 		moving := !n.Current() || !n.Gone() && !n.AtRest() || n.Orders[action.Renumber].UnderWay
-		isRollingOut := f.IsNew(n) && !f.Record.RolloutEnded() // Its ranges are split once the rollout has ended, or is superseded.
 		switch {
 		case n.Gone() && (n.Group == "" || n.Fenced() || n.BeingFenced()): // A recovery that has failed may yet take effect.
 			return n.Name + " has cells of the group, and is lost"
 		case moving, !n.HasCellOf(group), !slices.Contains(f.Record.Progress.Kept, fleet.Kept{Group: group, Release: n.Release}):
 			return "cells of the fleet are on the move"
-		case n.Group == "" && !isRollingOut && !n.Crowding().IsOver():
+		case n.Group == "" && !n.Crowding().IsOver():
 			return "the group's cells have yet to be parted from the others of " + n.Name
 		}
 	}

@@ -24,6 +24,8 @@ type Separation struct {
 	Ask []string
 	// Awaited says what a rollout waits for, if a group that it needs apart is not.
 	Awaited wait.Reason
+	// GoesFirst says that a hold is not in force before some of this is done. The rollout would leave no time for it, and so takes no step. A sound rollback does.
+	GoesFirst bool
 	// homes has one for each group and release, in order.
 	homes []home
 }
@@ -41,20 +43,24 @@ func Separate(f *diagnose.Fleet, roll *rollout.State) (s Separation) {
 		named := slices.DeleteFunc(slices.Clone(n.Named), func(c observe.Named) bool {
 			return roll.Open() && (f.IsNew(n) || !f.Record.IsHeld(c.Group) && !roll.AwaitsGroup(c.Group))
 		})
-		if len(named) == 0 || n.Gone() {
+		// Held cells that the rollout already has get no node yet. But their ranges are split, so that a rollback can take the other cells of those.
+		mixed := n.OnHold && n.Group == ""
+		if len(named) == 0 && !mixed || n.Gone() {
 			continue
 		}
 		for _, c := range named {
 			s.add(c.Group, n)
 		}
-		if n.Group == "" && roll.Open() {
+		if len(named) > 0 && n.Group == "" && roll.Open() {
 			s.Awaited = notApart{named[0].Group}
 		}
 		// A follower that is split off a group which is ahead or behind would still be on that group's release.
 		if n.Group != "" && !f.IsNew(n) || !n.IsWell() {
 			continue
 		}
-		if crowding := n.Crowding(); len(crowding.Crowded) > 0 {
+		crowding := n.Crowding()
+		s.GoesFirst = s.GoesFirst || mixed && !crowding.IsOver() && !f.Newest.SkipsStops()
+		if len(crowding.Crowded) > 0 {
 			s.Splits = append(s.Splits, action.Action{Kind: action.Split, Node: n.Name, Ranges: crowding.Crowded})
 		} else if crowding.Uncounted && n.Group == "" {
 			s.Ask = append(s.Ask, n.Name)

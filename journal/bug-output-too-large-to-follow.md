@@ -13,4 +13,7 @@ Such readers have a list of their own, since a program of 0.6.0 would send a fol
 
 **Cost.** Each part takes a commit.
 
+**What remains.** A tester (a model) rolled back to a Go program of 0.6.0 while a reader was between two parts. If that program has an `OnDrain`, it takes the signal, and the stream stays open with no more output. Without one, the reader gets it all.
+Nothing that 0.6.0 does would end that stream, but for a close in the outbox. A close that only newer nodes hold back might do, and was not tried.
+
 **Test.** `TestOutputThatFillsMuchOfItsCellIsFollowed`.

@@ -14,7 +14,7 @@ cells that were taken for nothing, with their later writes (UNDO1, DATA3), and h
 | Sort both tables by all columns | It needs memory for the whole table. |
 | **Read in step. If that fails in a table with a hidden rowid, compare sums of the rows' hashes** | Chosen. Equal sums are `Unsure`. A table that an external-content index reads by rowid keeps it as a column. |
 
-A counter of `AUTOINCREMENT` that has risen is no change. One that a handler has lowered is a change. One that a migration has lowered is `Unsure`, since every rebuild does so after the last row was deleted.
+A counter of `AUTOINCREMENT` that has risen is no change, unless [it has leapt](bug-spent-counter-passes-for-no-change.md). One that a handler has lowered is a change. One that a migration has lowered is `Unsure`, since every rebuild does so after the last row was deleted.
 
 ## Timers and tasks
 

@@ -28,3 +28,16 @@ func (now counters) fellSince(earlier counters) bool {
 	}
 	return false
 }
+
+// mostIdleInserts is more ids than the ignored inserts of any cell use up.
+const mostIdleInserts = 1 << 32
+
+// leaptSince reports whether a counter has been set far ahead. Its table may then have no ids left, or none that the app's numbers can hold.
+func (now counters) leaptSince(earlier counters) bool {
+	for table, highest := range now {
+		if highest > mostIdleInserts && highest-mostIdleInserts > earlier[table] {
+			return true
+		}
+	}
+	return false
+}

@@ -44,7 +44,7 @@ func isRowIDsName(column string) bool {
 	return column == "rowid" || column == "oid" || column == rowID
 }
 
-// compareCounters passes over a counter that has risen. One that has fallen gives out old ids again, but any rebuild of a table may leave it so.
+// compareCounters passes over a counter that has risen, unless by a leap. One that has fallen gives out old ids again, but any rebuild of a table may leave it so.
 func compareCounters(before, after *conn, may cellops.Additions) (cellops.Difference, error) {
 	had, err := before.counters()
 	if err != nil {
@@ -53,10 +53,10 @@ func compareCounters(before, after *conn, may cellops.Additions) (cellops.Differ
 	switch has, err := after.counters(); {
 	case err != nil:
 		return cellops.Different, err
-	case !has.fellSince(had):
-		return cellops.Same, nil
-	case may == cellops.NoAdditions:
+	case has.fellSince(had) && may == cellops.NoAdditions:
 		return cellops.Different, nil
+	case has.fellSince(had) || has.leaptSince(had):
+		return cellops.Unsure, nil
 	}
-	return cellops.Unsure, nil
+	return cellops.Same, nil
 }

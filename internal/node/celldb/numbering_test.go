@@ -74,6 +74,9 @@ func TestNumbersThatAnAppReliesOnCount(t *testing.T) {
 		{notes + `CREATE VIRTUAL TABLE words USING fts5(text, content='')`, replace, cellops.Unsure},
 		{counted, `DELETE FROM sqlite_sequence`, cellops.Different},
 		{counted, `INSERT INTO ids VALUES (NULL); DELETE FROM ids`, cellops.Same},
+		{counted, `INSERT INTO ids VALUES (9223372036854775807); DELETE FROM ids`, cellops.Unsure},
+		{counted, `UPDATE sqlite_sequence SET seq = 1 << 53`, cellops.Unsure},
+		{`CREATE TABLE ids (id INTEGER PRIMARY KEY AUTOINCREMENT)`, `INSERT INTO ids VALUES (1 << 53); DELETE FROM ids`, cellops.Unsure},
 	} {
 		if got, _ := differenceAfter(t, p, c.schema, c.script, `SELECT 1`, cellops.NoAdditions); got != c.want {
 			t.Errorf("%s; %s: got %d, want %d", c.schema, c.script, got, c.want)

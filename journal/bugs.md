@@ -332,6 +332,10 @@ and [the journal's index](README.md) has the design decisions.
 - [A bit that flipped in both copies of the index cost a span of keys](bug-two-flipped-bits-drop-a-span.md)
 - [A wait still raced a timer, or a call that came a moment late](bug-race-of-one-wait.md)
 - [The gate stopped a sound app's first release with the new library](bug-steps-judged-against-nothing.md)
+- [A program reached the group on which it had been judged bad](bug-groups-verdict-forgotten.md)
+- [A held group's ranges were split too late](bug-held-ranges-split-too-late.md)
+- [`--on live` took a waiting secret past a manual stage](bug-on-live-ships-waiting-secret.md)
+- [A spent counter passed for no change](bug-spent-counter-passes-for-no-change.md)
 
 ## Apps, SQL and migrations
 

@@ -10,10 +10,12 @@ import (
 	"os"
 	"slices"
 	"strings"
+	"sync"
 	"testing"
 	"time"
 
 	"github.com/coder/websocket"
+
 	"sluice.dev/sluice/internal/base/bucket"
 	"sluice.dev/sluice/internal/base/clock"
 	"sluice.dev/sluice/internal/base/record"
@@ -286,11 +288,12 @@ func TestKN5ARepeatDoesNotOvertakeItsFirstTryAcrossRoutes(t *testing.T) {
 	w.behind(rooms, "")
 	running, finish := make(chan struct{}), make(chan struct{})
 	defer close(finish)
+	began := sync.OnceFunc(func() { close(running) }) // The gateway may send the first try again.
 	w.Holder(2, func(_ context.Context, r *link.Request) *link.Response {
 		if r.Errand == link.KeyLook { // The first try is held up on its way to the cell, as by a paused gateway or a slow Admit.
 			return couriertest.Answer("")
 		} else if r.Cell == "room.a" {
-			close(running)
+			began()
 			<-finish
 		}
 		return couriertest.Answer("ran in " + r.Cell)

@@ -10,7 +10,9 @@ import (
 	"io"
 	"math/rand/v2"
 	"strings"
+	"sync/atomic"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"sluice.dev/sluice/internal/base/bucket"
@@ -32,12 +34,12 @@ var errCut = errors.New("the call was cut off")
 // signCutter ends a call as its node is about to settle the sign, after the step's commit.
 type signCutter struct {
 	bucket.Bucket
-	cut context.CancelFunc
+	cut atomic.Pointer[context.CancelFunc]
 }
 
 func (s *signCutter) Put(ctx context.Context, key string, data []byte, when bucket.Condition) (string, error) {
-	if s.cut != nil && strings.HasPrefix(key, "fenced/") && !bytes.Contains(data, []byte(`"next"`)) {
-		s.cut()
+	if cut := s.cut.Load(); cut != nil && strings.HasPrefix(key, "fenced/") && !bytes.Contains(data, []byte(`"next"`)) {
+		(*cut)()
 		return "", errCut
 	}
 	return s.Bucket.Put(ctx, key, data, when)
@@ -58,6 +60,7 @@ type backupOfCell struct {
 
 func newSite(w *World, name string) *site {
 	s := &site{MoveEnd: MoveEnd{World: w, Name: name, Cell: "a"}, cutter: &signCutter{Bucket: w.Store.Bucket}}
+	synctest.Wait() // The node's goroutines use the store.
 	w.Store.Bucket = s.cutter
 	return s
 }
@@ -148,8 +151,9 @@ func moveUntil(from, to *site, last string, unsettled bool) error {
 				dead = true
 				return errCut
 			case name == last:
-				dead, s.cutter.cut = true, cancel
-				defer func() { s.cutter.cut = nil }()
+				dead = true
+				s.cutter.cut.Store(&cancel)
+				defer s.cutter.cut.Store(nil)
 			}
 			had := from.hasCell()
 			err := call(ctx)
